@@ -50,7 +50,7 @@ func TestBalanceAtEachTimeMatchesTheLedger(t *testing.T) {
 }
 
 func TestBalanceAtTheEdgesOfTheChain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger, upgraded, before := buildChain(t, 2), rpctest.NewUpgradedChain(t, "test", 2), time.Now().Add(-time.Second)
 		extendChain(upgraded, 1)
 		client, _ := startClient(t, ledger, Config{}, nil)
@@ -93,7 +93,7 @@ func changeFile(t *testing.T, contents []byte, change func(jsonObject)) []byte {
 }
 
 func TestChangedBalanceFileIsRejected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := buildChain(t, 2)
 		at := time.Now().Add(time.Second)
 		time.Sleep(2 * time.Second)
@@ -137,7 +137,7 @@ func TestChangedBalanceFileIsRejected(t *testing.T) {
 }
 
 func TestExpiryFileProvesOnlyAnUnorderedTransfer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := buildChain(t, 1)
 		ordered, expired := signTransfer(ledger, 0, 0, 1), signTransfer(ledger, 0, 1, 1)
 		ledger.AdvanceTime(rpctest.WindowSeconds * time.Second)
@@ -169,7 +169,7 @@ func TestExpiryFileProvesOnlyAnUnorderedTransfer(t *testing.T) {
 }
 
 func TestProofFileHoldsOldAndNewTransfers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := rpctest.NewUpgradedChain(t, "test", 2)
 		signed := ledger.SignTransfer(0, 1<<63+1, 5)
 		signed.Reference, _ = types.NewReference("invoice \"7\"\n")

@@ -20,7 +20,7 @@ func (b unprovenTailBackend) WaitForCommitChain(ctx context.Context, height Heig
 }
 
 func TestStreamYieldsTheProvenBlocksBeforeAGap(t *testing.T) {
-	t.Parallel()
+	runInVirtualTime(t, func(t *testing.T) {
 	ledger := buildChain(t, 8)
 	client, _ := startClient(t, ledger, Config{}, unprovenTailBackend{ledger})
 	count := 0
@@ -34,4 +34,5 @@ func TestStreamYieldsTheProvenBlocksBeforeAGap(t *testing.T) {
 	if count < 5 {
 		t.Errorf("the stream yielded %d blocks, expected at least 5", count)
 	}
+	})
 }

@@ -48,7 +48,7 @@ func TestBlocksOfALongOutageAreProvedByTheFirstLaterCertificate(t *testing.T) {
 	// The chain does not check signatures.
 	signed := ledger.SignTransfer(0, 0, 1)
 	id := signed.ComputeID(ledger.Network.ChainID)
-	for ; signed.Nonce < blockCount; signed.Nonce++ {
+	for ; signed.PaymentID < blockCount; signed.PaymentID++ {
 		ledger.Order(signed)
 	}
 	backend := &outageBackend{Chain: ledger, firstProvedHeight: blockCount}

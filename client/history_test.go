@@ -202,7 +202,7 @@ func (b *countingBackend) ReadBlock(ctx context.Context, height Height, threshol
 }
 
 func TestHistoryCostsOnlyTheEntriesBetweenTwoStates(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		backend := &countingBackend{Chain: rpctest.NewUpgradedChain(t, "test", 5)}
 		for range 10 {
 			extendChain(backend.Chain, 10)
@@ -217,7 +217,7 @@ func TestHistoryCostsOnlyTheEntriesBetweenTwoStates(t *testing.T) {
 }
 
 func TestPollerGetsAndDownloadsEachEntryOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		backend := &countingBackend{Chain: buildChain(t, 1)}
 		earlier := extendChain(backend.Chain, 2)
 		client, _ := startClient(t, backend.Chain, Config{}, backend)
@@ -251,7 +251,7 @@ func TestPollerGetsAndDownloadsEachEntryOnce(t *testing.T) {
 }
 
 func TestOnlyArchiveCannotOmitAnEntryBeforeTheActivation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := rpctest.NewUpgradedChain(t, "test", 3)
 		extendChain(ledger, 1)
 		client, _ := startClient(t, ledger, Config{}, &tamperingBackend{Chain: ledger, changeBlock: func(block *api.Block) error {
@@ -285,7 +285,7 @@ func (b gapBackend) ListAccountTransfers(ctx context.Context, request api.Histor
 }
 
 func TestGapOfAnArchiveFailsOnlyTheHistoriesThatItAffects(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := buildChain(t, 1)
 		ledger.Order(ledger.SignTransfer(1, 9, 1))
 		extendChain(ledger, 1)
@@ -330,7 +330,7 @@ func (b throttlingBackend) ListAccountTransfers(ctx context.Context, request api
 }
 
 func TestSlowArchiveRestartsTheTimeoutAndIsReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := buildChain(t, 40)
 		slow, selected := throttlingBackend{slowReadBackend{ledger, 400 * time.Millisecond}}, HistoryRange{Address: getTestAddress(0), To: 40, Timeout: 5 * time.Second}
 		for expected, backends := range map[time.Duration][]api.Backend{16 * time.Second: {slow}, time.Second: {slow, slowReadBackend{ledger, time.Second}}} {
@@ -344,7 +344,7 @@ func TestSlowArchiveRestartsTheTimeoutAndIsReplaced(t *testing.T) {
 }
 
 func TestOnlyTheWaitForNodesCountsTowardTheHistoryTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := buildChain(t, 2)
 		ledger.KeepState()
 		extendChain(ledger, 2)
@@ -377,7 +377,7 @@ func (b slowProofBackend) WaitForCommitChain(ctx context.Context, height Height,
 }
 
 func TestHistoryRequestsItsProofsConcurrently(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := rpctest.NewChain(t, "test")
 		for range 8 {
 			extendChain(ledger, 1)

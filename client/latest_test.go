@@ -148,7 +148,7 @@ func listFalseAccounts(t *testing.T) map[string]func(*bulrushv1.GetAccountRespon
 }
 
 func TestFalseAccountIsRejected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := buildChain(t, 3)
 		for name, change := range listFalseAccounts(t) {
 			for _, counts := range [][2]int{{1, 0}, {3, 0}, {1, 1}, {3, 1}} {
@@ -170,7 +170,7 @@ func TestFalseAccountIsRejected(t *testing.T) {
 }
 
 func TestAccountHasOnlyProvedFields(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		client, _ := startClient(t, buildChain(t, 3), Config{}, nil)
 		falsifyNode(t, client, 0, &responseChanges{changeAccount: func(response *bulrushv1.GetAccountResponse) {
 			response.Exists, response.Balance, response.SpendableBalance, response.EntryCount, response.BlockTimeMs = !response.GetExists(), 7, 7, 7, 7
@@ -300,7 +300,7 @@ func TestShortDeadlineDoesNotSelectALowerReport(t *testing.T) {
 }
 
 func TestFinalHeightWaitsForItsThreshold(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		client, _ := startClient(t, buildChain(t, 3), Config{}, nil)
 		for threshold, expected := range map[Percent]Height{1: 3, rpctest.Threshold: 3, rpctest.Threshold + 1: 0} {
 			if height, err := client.GetFinalHeight(t.Context(), threshold); height != expected || (err != nil) != (expected == 0) {
@@ -311,7 +311,7 @@ func TestFinalHeightWaitsForItsThreshold(t *testing.T) {
 }
 
 func TestOneNodeCannotChooseTheGenesis(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger, foreign := buildChain(t, 3), rpctest.NewChain(t, "foreign")
 		extendChain(foreign, 5)
 		for honestCount, expectedErr := range map[int]error{1: ErrInvalid, 2: nil} {
@@ -325,7 +325,7 @@ func TestOneNodeCannotChooseTheGenesis(t *testing.T) {
 }
 
 func TestNonceAtTheActivationStaysProvable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := rpctest.NewUpgradedChain(t, "test", 4)
 		extendChain(ledger, 2)
 		client, _ := startClient(t, ledger, Config{}, nil)

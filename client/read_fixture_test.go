@@ -19,7 +19,7 @@ import (
 func runCases[Case any](t *testing.T, cases map[string]Case, test func(*testing.T, Case)) {
 	t.Helper()
 	for name, current := range cases {
-		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, current) }) })
+		t.Run(name, func(t *testing.T) { runInVirtualTime(t, func(t *testing.T) { test(t, current) }) })
 	}
 }
 

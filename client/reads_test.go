@@ -42,10 +42,6 @@ func (b *tamperingBackend) ListAccountTransfers(
 	return page, err
 }
 
-func (b *tamperingBackend) GetAccount(context.Context, Address) (api.Account, error) {
-	return api.Account{Exists: true, Nonce: 1000, Balance: MaxAmount}, nil
-}
-
 func (b *tamperingBackend) ListEvidence() []*chain.Evidence {
 	evidence := b.BuildEvidence()
 	evidence.First.Signature[0]++
@@ -99,8 +95,9 @@ func TestStreamRejectsTamperedBlocks(t *testing.T) {
 }
 
 func TestStreamResumesAfterStallAndStop(t *testing.T) {
-	t.Parallel()
-	ledger, stalled := buildChain(t, 300), buildChain(t, 280)
+	runInVirtualTime(t, func(t *testing.T) {
+	ledger := buildChain(t, 280)
+	stalled := extendChain(ledger, 20)
 	client, servers := startClient(t, ledger, Config{}, stalled, nil, nil)
 	preferFirstNode(client)
 	expectedHeight := Height(1)
@@ -120,10 +117,11 @@ func TestStreamResumesAfterStallAndStop(t *testing.T) {
 		expectedHeight++
 	}
 	t.Fatal("the endless stream ended")
+	})
 }
 
 func TestStreamErrors(t *testing.T) {
-	t.Parallel()
+	runInVirtualTime(t, func(t *testing.T) {
 	ledger := buildChain(t, 3)
 	pruned := &tamperingBackend{Chain: ledger,
 		changeBlock: func(*api.Block) error { return &api.PrunedError{EarliestHeight: 7} }}
@@ -145,10 +143,11 @@ func TestStreamErrors(t *testing.T) {
 	if blocks, err := collectBlocks(t.Context(), client, BlockRange{To: 3}); err != nil || len(blocks) != 3 {
 		t.Fatalf("got %d blocks and error %v, expected 3 from the archive", len(blocks), err)
 	}
+	})
 }
 
 func TestReadsAreVerified(t *testing.T) {
-	t.Parallel()
+	runInVirtualTime(t, func(t *testing.T) {
 	ledger := buildChain(t, 3)
 	signed := signTransfer(ledger, 0, 1, 1)
 	id, otherChainID := signed.ComputeID(ledger.Network.ChainID), Hash{1}
@@ -190,4 +189,5 @@ func TestReadsAreVerified(t *testing.T) {
 	if _, err := client.FetchNetwork(t.Context(), &otherChainID); !errors.Is(err, ErrInvalid) {
 		t.Errorf("genesis of another chain: error is %v", err)
 	}
+	})
 }

@@ -11,25 +11,44 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
 
-func TestNodesThatPrunedAfterTheirStatusDoNotConfirmNotFound(t *testing.T) {
-	t.Parallel()
+// prunedBackend lacks its first blocks. Its status is that of another node behind the same URL, which holds them all.
+type prunedBackend struct{ *rpctest.Chain }
+
+func (prunedBackend) LookupTransfer(context.Context, Hash, Percent, bool) (api.Result, error) {
+	return api.Result{}, &api.PartialSearchError{Err: api.ErrNotFound, EarliestHeight: 100}
+}
+
+func TestSearchReachesTheArchive(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 	ledger := buildChain(t, 1)
 	pruned, signed := prunedBackend{ledger}, signTransfer(ledger, 0, 0, 1)
-	for _, isArchiveStopped := range []bool{false, true} {
+	id := signed.ComputeID(ledger.Network.ChainID)
+	for _, isArchiveDown := range []bool{false, true} {
 		client, servers := startClient(t, ledger, Config{}, nil, pruned, pruned, pruned)
-		client.stragglerTimeout = time.Hour
-		for _, member := range client.nodes.nodes {
-			member.retention.Store(&retentionRecord{holdsAllBlocks: true, receivedAt: time.Now().Add(time.Hour)})
-		}
-		findNode(client, 0).pauseRequests(time.Hour) // The archive is called last.
-		if isArchiveStopped {
+		findNode(client, 0).pauseRequests(maxAvoidance)
+		if isArchiveDown {
 			servers[0].Stop()
 		}
-		result, err := client.LookupTransfer(t.Context(), signed.ComputeID(ledger.Network.ChainID), 0)
-		if errors.Is(err, ErrNotFound) || (result.Status == StatusFinal) == isArchiveStopped {
-			t.Errorf("with isArchiveStopped %t the result is %+v with error %v", isArchiveStopped, result, err)
+		_, lookupErr := client.LookupTransfer(t.Context(), id, 0)
+		_, _, proofErr := client.GetProof(t.Context(), id, 0)
+		if err := errors.Join(lookupErr, proofErr); errors.Is(err, ErrNotFound) || (err != nil) != isArchiveDown {
+			t.Errorf("with isArchiveDown %t the error is %v", isArchiveDown, err)
+		}
+		if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); errors.Is(err, ErrNotFound) == isArchiveDown {
+			t.Errorf("with isArchiveDown %t the error for an absent id is %v", isArchiveDown, err)
 		}
 	}
+	})
+}
+
+func TestNotFoundNeedsThreeNodes(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+	client, servers := startClient(t, buildChain(t, 1), Config{}, nil, nil, nil)
+	servers[2].Stop()
+	if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); err == nil || errors.Is(err, ErrNotFound) {
+		t.Errorf("the error is %v, expected one that is not ErrNotFound", err)
+	}
+	})
 }
 
 // pendingPrunedBackend reports every transfer as pending.
@@ -47,7 +66,7 @@ func (notFoundBackend) LookupTransfer(context.Context, Hash, Percent, bool) (api
 }
 
 func TestThreeNegativeResponsesDoNotHideAFinalTransfer(t *testing.T) {
-	t.Parallel()
+	runInVirtualTime(t, func(t *testing.T) {
 	ledger := buildChain(t, 1)
 	signed := signTransfer(ledger, 0, 0, 1)
 	for name, others := range map[string][]api.Backend{
@@ -55,12 +74,12 @@ func TestThreeNegativeResponsesDoNotHideAFinalTransfer(t *testing.T) {
 		"pending at pruned nodes": slices.Repeat([]api.Backend{pendingPrunedBackend{prunedBackend{ledger}}}, 30),
 	} {
 		client, _ := startClient(t, ledger, Config{}, append([]api.Backend{nil}, others...)...)
-		client.stragglerTimeout = time.Hour
 		findNode(client, 0).pauseRequests(time.Hour) // The current archive is called last.
 		if result, err := client.LookupTransfer(t.Context(), signed.ComputeID(ledger.Network.ChainID), 0); result.Status != StatusFinal {
 			t.Errorf("%s: the result is %+v with error %v, expected final", name, result, err)
 		}
 	}
+	})
 }
 
 // blockedLookupBackend never responds to LookupTransfer.
@@ -72,43 +91,42 @@ func (blockedLookupBackend) LookupTransfer(ctx context.Context, _ Hash, _ Percen
 }
 
 func TestUnresponsiveArchiveDoesNotBlockAPendingResult(t *testing.T) {
-	t.Parallel()
+	runInVirtualTime(t, func(t *testing.T) {
 	ledger := buildChain(t, 1)
 	pending := pendingPrunedBackend{prunedBackend{ledger}}
 	client, _ := startClient(t, ledger, Config{}, blockedLookupBackend{ledger}, pending, pending, pending)
 	result, err := client.LookupTransfer(t.Context(), Hash{1}, 0)
 	expectNoError(t, err)
 	expectResult(t, result, StatusUnknown, ReasonPending)
+	})
 }
 
-// blockedStatusBackend responds to GetStatus only after a call of LookupTransfer.
-type blockedStatusBackend struct {
-	prunedBackend
-	unblocked     <-chan struct{}
-	unblockStatus func()
-}
-
-func (b blockedStatusBackend) GetStatus() api.NodeStatus {
-	<-b.unblocked
-	return b.prunedBackend.GetStatus()
-}
-
-func (b blockedStatusBackend) LookupTransfer(context.Context, Hash, Percent, bool) (api.Result, error) {
-	b.unblockStatus()
-	return api.Result{}, api.ErrNotFound
-}
-
-func TestSearchOfOtherNodesDoesNotWaitForTheirRetention(t *testing.T) {
-	t.Parallel()
+func TestUnresponsiveNodeDoesNotBlockTheNotFoundOfAnArchive(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 	ledger := buildChain(t, 1)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	statusContext, unblockStatus := context.WithCancel(t.Context())
-	defer unblockStatus()
-	client, _ := startClient(t, ledger, Config{}, blockedStatusBackend{prunedBackend{ledger}, statusContext.Done(), unblockStatus}, nil, nil, nil)
-	client.stragglerTimeout = time.Hour
-	findNode(client, 0).pauseRequests(time.Hour) // That node is called last.
-	if _, err := client.LookupTransfer(ctx, Hash{1}, 0); !errors.Is(err, ErrNotFound) || ctx.Err() != nil {
-		t.Errorf("the error is %v, expected ErrNotFound before the deadline", err)
+	pruned := prunedBackend{ledger}
+	client, _ := startClient(t, ledger, Config{}, blockedLookupBackend{ledger}, nil, pruned, pruned, pruned)
+	if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); !errors.Is(err, ErrNotFound) {
+		t.Errorf("the error is %v, expected ErrNotFound", err)
 	}
+	})
+}
+
+// partitionedBackend has no quorum, and reports every transfer as pending.
+type partitionedBackend struct{ staleBackend }
+
+func (partitionedBackend) GetStatus() api.NodeStatus { return api.NodeStatus{State: "no_quorum"} }
+
+func (partitionedBackend) LookupTransfer(_ context.Context, id Hash, _ Percent, _ bool) (api.Result, error) {
+	return api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonPending}, nil
+}
+
+func TestProofOfAPendingTransferIsUnavailableWithoutAQuorum(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+	ledger := buildChain(t, 1)
+	client, _ := startClient(t, ledger, Config{}, partitionedBackend{staleBackend{ledger}})
+	if _, _, err := client.GetProof(t.Context(), Hash{1}, 0); err == nil || errors.Is(err, ErrNotFound) {
+		t.Errorf("the error is %v, expected one other than ErrNotFound", err)
+	}
+	})
 }

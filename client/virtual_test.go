@@ -35,7 +35,7 @@ func (s blockService) ReadBlocks(
 	lastHeight, err := s.getLastHeight(ctx, from)
 	response := new(bulrushv1.ReadBlocksResponse)
 	for height := from; height <= min(lastHeight, to); height++ {
-		response.Blocks = append(response.Blocks, convert.EncodeBlock(&api.Block{Commit: chain.Commit{Height: height}}))
+		response.Blocks = append(response.Blocks, convert.EncodeBlock(&api.Block{Commit: chain.Commit{Height: height}}, new(chain.Network)))
 	}
 	return connect.NewResponse(response), convert.EncodeError(err)
 }
