@@ -21,18 +21,18 @@ func (b unprovenTailBackend) WaitForCommitChain(ctx context.Context, height Heig
 
 func TestStreamYieldsTheProvenBlocksBeforeAGap(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-	ledger := buildChain(t, 8)
-	client, _ := startClient(t, ledger, Config{}, unprovenTailBackend{ledger})
-	count := 0
-	for _, err := range client.StreamBlocks(t.Context(), BlockRange{To: 8}) {
-		if err == nil {
-			count++
-		} else if !errors.As(err, new(*PrunedError)) {
-			t.Fatal(err)
+		ledger := buildChain(t, 8)
+		client, _ := startClient(t, ledger, Config{}, unprovenTailBackend{ledger})
+		count := 0
+		for _, err := range client.StreamBlocks(t.Context(), BlockRange{To: 8}) {
+			if err == nil {
+				count++
+			} else if !errors.As(err, new(*PrunedError)) {
+				t.Fatal(err)
+			}
 		}
-	}
-	if count < 5 {
-		t.Errorf("the stream yielded %d blocks, expected at least 5", count)
-	}
+		if count < 5 {
+			t.Errorf("the stream yielded %d blocks, expected at least 5", count)
+		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -106,12 +105,16 @@ func TestFalseHistoryIsRejected(t *testing.T) {
 		"replaced entry": func(page *historyPageMessage, foreign *bulrushv1.PositionedEntry) { page.Entries[5] = foreign },
 		"reordered":      func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { slices.Reverse(page.GetEntries()[:2]) },
 		"amount":         func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[1].Entry.Transfer.Amount++ },
-		"reference":      func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[1].Entry.Transfer.Reference = "x" },
-		"outcome":        func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[1].Entry.Outcome = "insufficient_funds" },
-		"time":           func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[1].BlockTimeMs++ },
-		"index":          func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[1].Index++ },
-		"false height":   func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[5].Height = 1 << 40 },
-		"no transfer":    func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[1].Entry.Transfer = nil },
+		"reference": func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) {
+			page.Entries[1].Entry.Transfer.Reference = "x"
+		},
+		"outcome": func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) {
+			page.Entries[1].Entry.Outcome = "insufficient_funds"
+		},
+		"time":         func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[1].BlockTimeMs++ },
+		"index":        func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[1].Index++ },
+		"false height": func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[5].Height = 1 << 40 },
+		"no transfer":  func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) { page.Entries[1].Entry.Transfer = nil },
 		"signature": func(page *historyPageMessage, _ *bulrushv1.PositionedEntry) {
 			page.Entries[1].Entry.Transfer.Signature = strings.Repeat("1", 128)
 		},

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -225,10 +224,16 @@ func TestHighestProvedReportDecides(t *testing.T) {
 		"stale nodes": {func(ledger, earlier *rpctest.Chain) []api.Backend {
 			return append(slices.Repeat([]api.Backend{staleBackend{earlier}}, 9), ledger)
 		}, 3, nil},
-		"stall":                       {func(ledger, earlier *rpctest.Chain) []api.Backend { return []api.Backend{staleBackend{earlier}, staleBackend{ledger}} }, 3, ErrStale},
-		"start of a stall":            {func(ledger, _ *rpctest.Chain) []api.Backend { return []api.Backend{waitingBackend{ledger}} }, 3, ErrStale},
-		"lying node in a stall":       {func(ledger, earlier *rpctest.Chain) []api.Backend { return []api.Backend{staleBackend{ledger}, earlier} }, 3, nil},
-		"lying node and waiting node": {func(ledger, earlier *rpctest.Chain) []api.Backend { return []api.Backend{waitingBackend{ledger}, earlier} }, 3, nil},
+		"stall": {func(ledger, earlier *rpctest.Chain) []api.Backend {
+			return []api.Backend{staleBackend{earlier}, staleBackend{ledger}}
+		}, 3, ErrStale},
+		"start of a stall": {func(ledger, _ *rpctest.Chain) []api.Backend { return []api.Backend{waitingBackend{ledger}} }, 3, ErrStale},
+		"lying node in a stall": {func(ledger, earlier *rpctest.Chain) []api.Backend {
+			return []api.Backend{staleBackend{ledger}, earlier}
+		}, 3, nil},
+		"lying node and waiting node": {func(ledger, earlier *rpctest.Chain) []api.Backend {
+			return []api.Backend{waitingBackend{ledger}, earlier}
+		}, 3, nil},
 		"unresponsive node in a stall": {func(ledger, _ *rpctest.Chain) []api.Backend {
 			return []api.Backend{staleBackend{ledger}, unresponsiveBackend{slowReadBackend{ledger, time.Hour}}}
 		}, 3, ErrStale},

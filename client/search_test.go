@@ -20,34 +20,34 @@ func (prunedBackend) LookupTransfer(context.Context, Hash, Percent, bool) (api.R
 
 func TestSearchReachesTheArchive(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-	ledger := buildChain(t, 1)
-	pruned, signed := prunedBackend{ledger}, signTransfer(ledger, 0, 0, 1)
-	id := signed.ComputeID(ledger.Network.ChainID)
-	for _, isArchiveDown := range []bool{false, true} {
-		client, servers := startClient(t, ledger, Config{}, nil, pruned, pruned, pruned)
-		findNode(client, 0).pauseRequests(maxAvoidance)
-		if isArchiveDown {
-			servers[0].Stop()
+		ledger := buildChain(t, 1)
+		pruned, signed := prunedBackend{ledger}, signTransfer(ledger, 0, 0, 1)
+		id := signed.ComputeID(ledger.Network.ChainID)
+		for _, isArchiveDown := range []bool{false, true} {
+			client, servers := startClient(t, ledger, Config{}, nil, pruned, pruned, pruned)
+			findNode(client, 0).pauseRequests(maxAvoidance)
+			if isArchiveDown {
+				servers[0].Stop()
+			}
+			_, lookupErr := client.LookupTransfer(t.Context(), id, 0)
+			_, _, proofErr := client.GetProof(t.Context(), id, 0)
+			if err := errors.Join(lookupErr, proofErr); errors.Is(err, ErrNotFound) || (err != nil) != isArchiveDown {
+				t.Errorf("with isArchiveDown %t the error is %v", isArchiveDown, err)
+			}
+			if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); errors.Is(err, ErrNotFound) == isArchiveDown {
+				t.Errorf("with isArchiveDown %t the error for an absent id is %v", isArchiveDown, err)
+			}
 		}
-		_, lookupErr := client.LookupTransfer(t.Context(), id, 0)
-		_, _, proofErr := client.GetProof(t.Context(), id, 0)
-		if err := errors.Join(lookupErr, proofErr); errors.Is(err, ErrNotFound) || (err != nil) != isArchiveDown {
-			t.Errorf("with isArchiveDown %t the error is %v", isArchiveDown, err)
-		}
-		if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); errors.Is(err, ErrNotFound) == isArchiveDown {
-			t.Errorf("with isArchiveDown %t the error for an absent id is %v", isArchiveDown, err)
-		}
-	}
 	})
 }
 
 func TestNotFoundNeedsThreeNodes(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-	client, servers := startClient(t, buildChain(t, 1), Config{}, nil, nil, nil)
-	servers[2].Stop()
-	if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); err == nil || errors.Is(err, ErrNotFound) {
-		t.Errorf("the error is %v, expected one that is not ErrNotFound", err)
-	}
+		client, servers := startClient(t, buildChain(t, 1), Config{}, nil, nil, nil)
+		servers[2].Stop()
+		if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); err == nil || errors.Is(err, ErrNotFound) {
+			t.Errorf("the error is %v, expected one that is not ErrNotFound", err)
+		}
 	})
 }
 
@@ -67,18 +67,18 @@ func (notFoundBackend) LookupTransfer(context.Context, Hash, Percent, bool) (api
 
 func TestThreeNegativeResponsesDoNotHideAFinalTransfer(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-	ledger := buildChain(t, 1)
-	signed := signTransfer(ledger, 0, 0, 1)
-	for name, others := range map[string][]api.Backend{
-		"lagging archives":        slices.Repeat([]api.Backend{notFoundBackend{ledger}}, 100),
-		"pending at pruned nodes": slices.Repeat([]api.Backend{pendingPrunedBackend{prunedBackend{ledger}}}, 30),
-	} {
-		client, _ := startClient(t, ledger, Config{}, append([]api.Backend{nil}, others...)...)
-		findNode(client, 0).pauseRequests(time.Hour) // The current archive is called last.
-		if result, err := client.LookupTransfer(t.Context(), signed.ComputeID(ledger.Network.ChainID), 0); result.Status != StatusFinal {
-			t.Errorf("%s: the result is %+v with error %v, expected final", name, result, err)
+		ledger := buildChain(t, 1)
+		signed := signTransfer(ledger, 0, 0, 1)
+		for name, others := range map[string][]api.Backend{
+			"lagging archives":        slices.Repeat([]api.Backend{notFoundBackend{ledger}}, 100),
+			"pending at pruned nodes": slices.Repeat([]api.Backend{pendingPrunedBackend{prunedBackend{ledger}}}, 30),
+		} {
+			client, _ := startClient(t, ledger, Config{}, append([]api.Backend{nil}, others...)...)
+			findNode(client, 0).pauseRequests(time.Hour) // The current archive is called last.
+			if result, err := client.LookupTransfer(t.Context(), signed.ComputeID(ledger.Network.ChainID), 0); result.Status != StatusFinal {
+				t.Errorf("%s: the result is %+v with error %v, expected final", name, result, err)
+			}
 		}
-	}
 	})
 }
 
@@ -92,23 +92,23 @@ func (blockedLookupBackend) LookupTransfer(ctx context.Context, _ Hash, _ Percen
 
 func TestUnresponsiveArchiveDoesNotBlockAPendingResult(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-	ledger := buildChain(t, 1)
-	pending := pendingPrunedBackend{prunedBackend{ledger}}
-	client, _ := startClient(t, ledger, Config{}, blockedLookupBackend{ledger}, pending, pending, pending)
-	result, err := client.LookupTransfer(t.Context(), Hash{1}, 0)
-	expectNoError(t, err)
-	expectResult(t, result, StatusUnknown, ReasonPending)
+		ledger := buildChain(t, 1)
+		pending := pendingPrunedBackend{prunedBackend{ledger}}
+		client, _ := startClient(t, ledger, Config{}, blockedLookupBackend{ledger}, pending, pending, pending)
+		result, err := client.LookupTransfer(t.Context(), Hash{1}, 0)
+		expectNoError(t, err)
+		expectResult(t, result, StatusUnknown, ReasonPending)
 	})
 }
 
 func TestUnresponsiveNodeDoesNotBlockTheNotFoundOfAnArchive(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-	ledger := buildChain(t, 1)
-	pruned := prunedBackend{ledger}
-	client, _ := startClient(t, ledger, Config{}, blockedLookupBackend{ledger}, nil, pruned, pruned, pruned)
-	if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); !errors.Is(err, ErrNotFound) {
-		t.Errorf("the error is %v, expected ErrNotFound", err)
-	}
+		ledger := buildChain(t, 1)
+		pruned := prunedBackend{ledger}
+		client, _ := startClient(t, ledger, Config{}, blockedLookupBackend{ledger}, nil, pruned, pruned, pruned)
+		if _, err := client.LookupTransfer(t.Context(), Hash{1}, 0); !errors.Is(err, ErrNotFound) {
+			t.Errorf("the error is %v, expected ErrNotFound", err)
+		}
 	})
 }
 
@@ -123,10 +123,10 @@ func (partitionedBackend) LookupTransfer(_ context.Context, id Hash, _ Percent, 
 
 func TestProofOfAPendingTransferIsUnavailableWithoutAQuorum(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-	ledger := buildChain(t, 1)
-	client, _ := startClient(t, ledger, Config{}, partitionedBackend{staleBackend{ledger}})
-	if _, _, err := client.GetProof(t.Context(), Hash{1}, 0); err == nil || errors.Is(err, ErrNotFound) {
-		t.Errorf("the error is %v, expected one other than ErrNotFound", err)
-	}
+		ledger := buildChain(t, 1)
+		client, _ := startClient(t, ledger, Config{}, partitionedBackend{staleBackend{ledger}})
+		if _, _, err := client.GetProof(t.Context(), Hash{1}, 0); err == nil || errors.Is(err, ErrNotFound) {
+			t.Errorf("the error is %v, expected one other than ErrNotFound", err)
+		}
 	})
 }

@@ -148,8 +148,8 @@ func TestAccountWritesAProofOfItsBalance(t *testing.T) {
 	f.expectJSON(true, formatLine(`{"is_proved":false}`), "account", f.payee, "--node", f.url)
 	address := types.FormatAddress(f.ledger.Network.ChainID, rpctest.DeriveKey("account", 1).GetPublicKey())
 	for expected, flags := range map[string][]string{
-		`"balance":1000020,"spendable_balance":1000020,"entry_count":2,"height":3`:     nil,
-		`"balance":1000010,"entry_count":1,"height":1,"at":"` + times[0] + `"`: {"--at", times[0]},
+		`"balance":1000020,"spendable_balance":1000020,"entry_count":2,"height":3`: nil,
+		`"balance":1000010,"entry_count":1,"height":1,"at":"` + times[0] + `"`:     {"--at", times[0]},
 	} {
 		lines := formatLine(`{"address":%q,"is_proved":true,%s}`, address, expected)
 		f.expectJSON(true, lines, append(flags, "account", address, "--node", f.url, "--genesis", f.genesisPath, "--out", path)...)
