@@ -13,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -23,64 +24,18 @@ const (
 	fillerBalance      = 7
 )
 
-type stateFault int32
-
-const (
-	// With stateFaultRecords each balance is raised by 1, in responses and in the snapshot.
-	stateFaultRecords stateFault = iota + 1
-	stateFaultAbsence
-	// With stateFaultIndex each address has the account at index 0.
-	stateFaultIndex
-	stateFaultManifest
-	// stateFaultAbsenceAtIndex is stateFaultAbsence with the location of stateFaultIndex.
-	stateFaultAbsenceAtIndex
-	// stateFaultAddresses is stateFaultAbsence with zeroed chunks of addresses.
-	stateFaultAddresses
-	stateFaultCount
-)
-
+// falseStateBackend changes one byte of each account proof, unless offsetPercent is negative.
 type falseStateBackend struct {
 	api.Backend
-	fault *atomic.Int32
+	offsetPercent *atomic.Int32
 }
 
-func (b falseStateBackend) GetAccount(ctx context.Context, address chain.PublicKey) (api.Account, error) {
-	account, err := b.Backend.GetAccount(ctx, address)
-	switch stateFault(b.fault.Load()) {
-	case stateFaultRecords:
-		account.Balance++
-	case stateFaultAbsence, stateFaultAbsenceAtIndex, stateFaultAddresses:
-		account = api.Account{Height: account.Height}
-	case stateFaultIndex:
-		account.Balance, account.Nonce = fillerBalance, 0
-	default:
+func (b falseStateBackend) ProveEnclosingStates(ctx context.Context, address chain.PublicKey, height chain.Height) (earlier, later api.AccountProof, err error) {
+	earlier, later, err = b.Backend.ProveEnclosingStates(ctx, address, height)
+	if percent := int(b.offsetPercent.Load()); err == nil && percent >= 0 {
+		later.Encoded[(len(later.Encoded)-1)*percent/100]++
 	}
-	return account, err
-}
-
-func (b falseStateBackend) LocateAccount(ctx context.Context, height chain.Height, address chain.PublicKey) (api.AccountLocation, error) {
-	location, err := b.Backend.LocateAccount(ctx, height, address)
-	switch fault := stateFault(b.fault.Load()); {
-	case fault == stateFaultAbsence || fault == stateFaultAddresses:
-		location.Index = nil
-	case fault == stateFaultIndex || fault == stateFaultAbsenceAtIndex:
-		location.Index = new(uint32)
-	case fault == stateFaultManifest && err == nil:
-		location.Manifest[1]++
-	}
-	return location, err
-}
-
-func (b falseStateBackend) ReadSnapshotChunk(ctx context.Context, height chain.Height, index uint32) ([]byte, error) {
-	const addressChunkCount, recordSize = 3, 16
-	chunk, err := b.Backend.ReadSnapshotChunk(ctx, height, index)
-	if stateFault(b.fault.Load()) == stateFaultAddresses && index < addressChunkCount {
-		clear(chunk)
-	}
-	for offset := 0; stateFault(b.fault.Load()) == stateFaultRecords && index >= addressChunkCount && offset < len(chunk); offset += recordSize {
-		binary.BigEndian.PutUint64(chunk[offset:], binary.BigEndian.Uint64(chunk[offset:])+1)
-	}
-	return chunk, err
+	return earlier, later, err
 }
 
 // createArchiveWithManyAccounts returns the only validator of a network, whose account is the last of the genesis.
@@ -115,63 +70,66 @@ func waitForVerdict(verify func() error) error {
 }
 
 func TestClientProvesBalancesAndHistoriesOfARealLedger(t *testing.T) {
-	archive, fault := createArchiveWithManyAccounts(t), new(atomic.Int32)
-	archive.hooks.WrapBackend = func(honest api.Backend) api.Backend { return falseStateBackend{honest, fault} }
+	archive, offsetPercent := createArchiveWithManyAccounts(t), new(atomic.Int32)
+	offsetPercent.Store(-1)
+	archive.hooks.WrapBackend = func(honest api.Backend) api.Backend { return falseStateBackend{honest, offsetPercent} }
 	archive.startNode(t)
 	archive.waitForMetricsPage(t, "/readyz", 200, "")
-	payer, payerClient := archive.key.GetPublicKey(), archive.newClient(t, "http", nil)
-	// Each query has a new client, whose cache is empty.
-	getAccount := func(address client.Address) (account client.Account, err error) {
-		err = waitForVerdict(func() (err error) {
-			account, err = archive.newClient(t, "http", nil).GetAccount(t.Context(), address)
+	payer, payerClient, parameters := archive.key.GetPublicKey(), archive.newClient(t, "http", nil), archive.network.Parameters
+	proveBalance := func(address client.Address, at time.Time) (account client.Account, err error) {
+		err = waitForVerdict(func() error {
+			balance, err := payerClient.ProveBalance(t.Context(), address, at)
+			if err == nil {
+				account = balance.Account
+			}
 			return err
 		})
 		return account, err
 	}
 	var payments []client.Result
-	checkHonestState := func() {
+	// checkState checks the state after the first paymentCount payments, at the time at.
+	checkState := func(paymentCount uint64, at time.Time) {
 		t.Helper()
-		last, count := payments[len(payments)-1], uint64(len(payments))
+		last, remainder := payments[paymentCount-1], 1_000_000-(5000+parameters.TransferFee)*paymentCount
+		created := client.Account{Exists: true, Balance: 5000, SpendableBalance: 5000 - parameters.MinimumBalance, EntryCount: 1}
 		for address, expected := range map[client.Address]client.Account{
-			payer: {Exists: true, Balance: 1_000_000 - 5000*count, Nonce: count}, {1}: {},
-			payments[0].Transfer.Recipient: {Exists: true, Balance: 5000}, last.Transfer.Recipient: {Exists: true, Balance: 5000},
+			payer: {Exists: true, Balance: remainder, SpendableBalance: remainder, EntryCount: paymentCount}, {1}: {},
+			payments[0].Transfer.Recipient: created, last.Transfer.Recipient: created,
+			transfer.TreasuryAddress: {Exists: true, Balance: parameters.TransferFee * paymentCount, EntryCount: paymentCount},
 		} {
-			account, err := getAccount(address)
-			if expected.Height = account.Height; err != nil || account != expected {
+			account, err := proveBalance(address, at)
+			if expected.Height, expected.Time = account.Height, account.Time; err != nil || account != expected {
 				t.Fatalf("the account is %+v with error %v, expected %+v", account, err, expected)
 			}
 			var page client.HistoryPage
 			testutil.RequireNoError(t, waitForVerdict(func() (err error) {
-				page, err = payerClient.ListAccountTransfers(t.Context(), client.HistoryRequest{Address: address, ToHeight: last.Height})
+				// The cache of a new client is empty.
+				page, err = archive.newClient(t, "http", nil).ListAccountTransfers(t.Context(), client.HistoryRequest{Address: address, ToHeight: last.Height})
 				return err
 			}))
-			for omittedCount := range min(len(page.Entries), 1) + 1 {
-				totals := client.NewHistoryTotals(address)
-				totals.AddEntries(page.Entries[omittedCount:])
-				err := waitForVerdict(func() error { return payerClient.VerifyHistoryTotals(t.Context(), totals, last.Height) })
-				if (omittedCount == 0 && err != nil) || (omittedCount == 1 && !errors.Is(err, client.ErrInvalid)) {
-					t.Fatalf("the history of %s without %d entries has the error %v", address, omittedCount, err)
-				}
+			if uint64(len(page.Entries)) != expected.EntryCount {
+				t.Fatalf("the history of %s has %d entries, expected %d", address, len(page.Entries), expected.EntryCount)
 			}
 		}
 	}
 	payments = append(payments, requireFinalTransfer(t, payerClient, archive.key))
-	checkHonestState()
+	checkState(1, time.Time{})
 	for block, err := range payerClient.StreamBlocks(t.Context(), client.BlockRange{HeadersOnly: true}) {
-		if testutil.RequireNoError(t, err); block.Commit.SnapshotHeight > payments[0].Height {
+		if testutil.RequireNoError(t, err); block.Commit.SnapshotHeight > payments[0].Height && block.Time.After(payments[0].Time) {
 			break
 		}
 	}
-	checkHonestState()
+	checkState(1, time.Time{})
 	payments = append(payments, requireFinalTransfer(t, payerClient, archive.key))
-	checkHonestState()
-	for injected := stateFaultRecords; injected < stateFaultCount; injected++ {
-		fault.Store(int32(injected))
-		// No block after the snapshot has the recipient, so only the snapshot can disprove its state.
-		for _, address := range []client.Address{payer, payments[0].Transfer.Recipient} {
-			if account, err := getAccount(address); !errors.Is(err, client.ErrInvalid) {
-				t.Errorf("with fault %d the account is %+v with error %v, expected ErrInvalid", injected, account, err)
-			}
+	checkState(2, time.Time{})
+	checkState(1, payments[0].Time)
+	if account, err := proveBalance(payments[1].Transfer.Recipient, payments[0].Time); err != nil || account.Exists {
+		t.Errorf("before its creation, the account is %+v with error %v", account, err)
+	}
+	for percent := int32(0); percent <= 100; percent += 25 {
+		offsetPercent.Store(percent)
+		if account, err := proveBalance(payer, payments[0].Time); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("with a change at %d%% of the proof, the account is %+v with error %v, expected ErrInvalid", percent, account, err)
 		}
 	}
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
@@ -93,5 +96,63 @@ func TestFormerArchiveDeletesItsAccountIndex(t *testing.T) {
 	node.restartNode()
 	if names, err := node.fileSystem.List(directory); err != nil || len(names) != 0 {
 		t.Errorf("the account index has the files %v, with error %v", names, err)
+	}
+}
+
+func TestHistoryHasAsManyEntriesAsItsProvedCount(t *testing.T) {
+	node := newTestNode(t, true)
+	toTreasury := pooltest.NewTransfer(1, 2, 5, 3)
+	toTreasury.Recipient = transfer.TreasuryAddress
+	overdraft := pooltest.NewTransfer(3, 1, 2*pooltest.InitialBalance, 0)
+	node.appendTransfers(pooltest.NewTransfer(1, 2, 5, 0), pooltest.NewTransfer(1, 1, 5, 1), overdraft, toTreasury)
+	node.appendTransfers()
+	last := node.appendTransfers(pooltest.NewTransfer(2, 1, 5, 0))
+	node.reportFinal(33)
+	for address, expectedCount := range map[chain.PublicKey]int{pooltest.GetAddress(1): 4, pooltest.GetAddress(3): 1, transfer.TreasuryAddress: 3, {1}: 0} {
+		earlier, later, err := node.ProveEnclosingStates(t.Context(), address, 2)
+		node.checkError(err)
+		earlierState, earlierErr := accountproof.Verify(&last, address, earlier.Encoded)
+		laterState, laterErr := accountproof.Verify(&last, address, later.Encoded)
+		node.checkError(errors.Join(earlierErr, laterErr))
+		var entries []api.HistoryEntry
+		for next := new(api.Position); next != nil; {
+			page, err := node.ListAccountTransfers(t.Context(), api.HistoryRequest{Address: address, From: *next, Limit: 1, ToHeight: last.Height})
+			node.checkError(err)
+			entries, next = append(entries, page.Entries...), page.Next
+		}
+		if err := proof.VerifyHistoryPositions(&earlierState, &laterState, entries); err != nil || len(entries) != expectedCount {
+			t.Errorf("%s has %d entries with error %v, expected %d", address, len(entries), err, expectedCount)
+		}
+	}
+	if page, err := node.ListAccountTransfers(t.Context(), api.HistoryRequest{Address: pooltest.GetAddress(1), Limit: 9, ToHeight: 2}); err != nil || len(page.Entries) != 3 || page.Next != nil {
+		t.Errorf("the history up to height 2 is %+v with error %v, expected a last page of 3 entries", page, err)
+	}
+}
+
+func TestValidatorProvesOnlyTheLatestStateAndTheActivation(t *testing.T) {
+	node, address := newTestNode(t, false), pooltest.GetAddress(1)
+	_, err := node.ProveAccount(t.Context(), address)
+	checkUnavailable(t, err, api.ReasonUpgrading)
+	node.finalizeEmptyBlocks(2)
+	_, latestErr := node.ProveAccount(t.Context(), address)
+	_, _, activationErr := node.ProveEnclosingStates(t.Context(), address, 0)
+	node.checkError(errors.Join(latestErr, activationErr))
+	_, _, err = node.ProveEnclosingStates(t.Context(), address, 1)
+	checkErrorIs(t, err, api.ErrUnsupported)
+}
+
+func TestNotFoundSaysWhetherTheNodeLacksBlocks(t *testing.T) {
+	node := newTestNode(t, true)
+	node.appendPayments(5)
+	node.certifyLastBlock()
+	if _, err := node.LookupTransfer(t.Context(), chain.Hash{1}, 33, false); !errors.Is(err, api.ErrNotFound) || errors.As(err, new(*api.PartialSearchError)) {
+		t.Errorf("the error is %v, expected ErrNotFound of a complete search", err)
+	}
+	node.damageBlock(3)
+	node.reportFinal(33)
+	_, readErr := node.ReadBlock(t.Context(), 3, 33, true)
+	_, err := node.LookupTransfer(t.Context(), chain.Hash{1}, 33, false)
+	if partial, isPartial := errors.AsType[*api.PartialSearchError](err); readErr == nil || !isPartial || partial.EarliestHeight != 4 {
+		t.Errorf("the error is %v after the read error %v, expected a partial search from height 4", err, readErr)
 	}
 }

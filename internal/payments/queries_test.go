@@ -31,15 +31,16 @@ func newCanceledContext() context.Context {
 
 func TestReadsShowNothingBeforeItIsFinal(t *testing.T) {
 	node, sent := newTestNode(t, true), pooltest.NewTransfer(1, 2, 5, 0)
+	node.finalizeEmptyBlocks(1)
 	id := pooltest.GetID(sent)
 	checkPending := func(threshold chain.Percent) {
 		t.Helper()
 		if result, err := node.LookupTransfer(t.Context(), id, threshold, false); err != nil || result.Reason != api.ReasonPending || result.Height != 0 {
 			t.Errorf("the look-up at %d%% is %+v with error %v, expected pending", threshold, result, err)
 		}
-		_, err := node.ReadBlock(t.Context(), 1, threshold, false)
+		_, err := node.ReadBlock(t.Context(), 2, threshold, false)
 		checkErrorIs(t, err, api.ErrNotFound)
-		_, err = node.ReadBlockHeader(t.Context(), 1, threshold)
+		_, err = node.ReadBlockHeader(t.Context(), 2, threshold)
 		checkErrorIs(t, err, api.ErrNotFound)
 	}
 	_, err := node.LookupTransfer(t.Context(), id, 33, false)
@@ -50,6 +51,8 @@ func TestReadsShowNothingBeforeItIsFinal(t *testing.T) {
 	node.reportFinal(10)
 	checkPending(33)
 	_, err = node.GetAccount(newCanceledContext(), sent.Sender)
+	checkErrorIs(t, err, context.Canceled)
+	_, err = node.ProveAccount(newCanceledContext(), sent.Sender)
 	checkErrorIs(t, err, context.Canceled)
 	if page, err := node.ListAccountTransfers(t.Context(), api.HistoryRequest{Address: sent.Sender, Limit: 10}); err != nil || len(page.Entries) != 0 {
 		t.Errorf("the history is %+v with error %v, expected no entries", page, err)
@@ -62,7 +65,7 @@ func TestReadsShowNothingBeforeItIsFinal(t *testing.T) {
 		t.Fatalf("the look-up is %+v, expected final at 40%%", result)
 	}
 	checkInclusion(t, result)
-	expected := api.Account{Exists: true, Balance: pooltest.InitialBalance - 5, Nonce: 1, Height: 1}
+	expected := api.Account{Exists: true, Balance: pooltest.InitialBalance - 5 - pooltest.Fee, EntryCount: 1, Height: 2, Time: node.store.GetLastCommit().Time}
 	if account, err := node.GetAccount(t.Context(), sent.Sender); err != nil || account != expected {
 		t.Errorf("the account is %+v with error %v, expected %+v", account, err, expected)
 	}
@@ -74,12 +77,13 @@ func TestNodeThatIsCatchingUpServesNoUncertifiedBlock(t *testing.T) {
 	node.reportFinal(32)
 	for state, reason := range map[replica.State]api.Reason{replica.StateCatchingUp: api.ReasonCatchingUp, replica.StateHalted: api.ReasonHalted} {
 		node.OnState(state)
-		var failures [5]error
+		var failures [6]error
 		_, failures[0] = node.LookupTransfer(t.Context(), pooltest.GetID(sent), 33, false)
 		_, failures[1] = node.GetAccount(t.Context(), sent.Sender)
 		_, failures[2] = node.ReadBlock(t.Context(), 1, 33, false)
 		_, failures[3] = node.ListAccountTransfers(t.Context(), api.HistoryRequest{Address: sent.Sender, Limit: 1})
 		_, failures[4] = node.WaitForCommitChain(t.Context(), 1, 33, false)
+		_, failures[5] = node.ProveAccount(t.Context(), sent.Sender)
 		for _, err := range failures {
 			checkUnavailable(t, err, reason)
 		}
@@ -88,14 +92,11 @@ func TestNodeThatIsCatchingUpServesNoUncertifiedBlock(t *testing.T) {
 
 // appendMixedBlocks appends enough blocks to evict the first ones from the cache, and returns the finalized order.
 func (n *testNode) appendMixedBlocks() (order []api.HistoryEntry) {
-	var nonces [3]uint64
 	for height := chain.Height(1); height <= cacheCapacity/blockOverhead+20; height++ {
 		// The first entry is dropped.
-		transfers := []transfer.Transfer{pooltest.NewTransfer(0, 1, 1, transfer.MaxNonce)}
+		transfers := []transfer.Transfer{pooltest.NewTransfer(testAccounts, 1, 1, 0)}
 		for index := range uint32(height % 4) {
-			sender := (int(height) + int(index)) % len(nonces)
-			sent := pooltest.NewTransfer(sender, int(height)%5, 1, nonces[sender])
-			nonces[sender]++
+			sent := pooltest.NewTransfer((int(height)+int(index))%3, int(height)%5, 1, uint64(height))
 			transfers = append(transfers, sent)
 			order = append(order, api.HistoryEntry{
 				Entry: api.Entry{ID: pooltest.GetID(sent), Outcome: transfer.Applied, Transfer: &sent}, Position: api.Position{Height: height, Index: index},
