@@ -131,7 +131,7 @@ func parseHeader(contents []byte) (header fileHeader, _ error) {
 	if len(contents) > MaxFileSize {
 		return header, fmt.Errorf("proof file exceeds the limit of %d bytes", MaxFileSize)
 	}
-	if err := json.Unmarshal(trimByteOrderMark(contents), &header); err != nil {
+	if err := json.NewDecoder(bytes.NewReader(trimByteOrderMark(contents))).Decode(&header); err != nil {
 		return header, fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
 	}
 	return header, nil

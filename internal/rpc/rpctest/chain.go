@@ -77,7 +77,7 @@ func NewChain(tb testing.TB, name string) *Chain {
 
 func newChain(tb testing.TB, name string, parameters chain.Parameters) *Chain {
 	c := &Chain{
-		changed: make(chan struct{}), accounts: map[chain.PublicKey]*api.Account{},
+		changed: make(chan struct{}), accounts: map[chain.PublicKey]*api.Account{transfer.TreasuryAddress: {Exists: true}},
 		positions: map[chain.Hash]api.Position{}, defaultExpiry: uint64(time.Now().Unix()) + WindowSeconds/2,
 	}
 	var validators []genesis.Validator

@@ -65,7 +65,6 @@ func (c *Chain) addBlockToState(commit *chain.Commit, entries []api.Entry) chain
 	if state.activation == nil {
 		state.activation = accountprooftest.NewState(commit.Height-1, 0, state.table)
 		state.latest.changes = accountproof.NewChanges(&state.activation.Summary)
-		c.accounts[transfer.TreasuryAddress] = &api.Account{Exists: true}
 	}
 	block := &accountproof.BlockChanges{FirstNewIndex: uint32(len(state.table))}
 	var indexes []uint32
