@@ -3,14 +3,13 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // One validator is absent, so the chain needs the moved one.
-func TestMovedHomeSignsAfterACleanStopOrAConfirmation(t *testing.T) {
+func TestMovedHomeSignsInAStallOnlyAfterAConfirmation(t *testing.T) {
 	const absent, moved, remedy = 2, 3, "confirm-moved-home"
 	w := newWorkspace(t)
 	processes, _, _ := w.launchFundedNetwork()
@@ -36,13 +35,12 @@ func TestMovedHomeSignsAfterACleanStopOrAConfirmation(t *testing.T) {
 	}
 
 	w.waitForStatus(w.getURL(moved), "voting", 1)
-	w.stopProcess(processes[moved])
-	replaceFiles()
-	if requireSigning(); strings.Contains(w.readFile(nodeHome+".log"), remedy) {
-		t.Error("a home that was moved after a clean stop counts as unverified")
-	}
-	for _, copyFiles := range []func(){replaceFiles, overwriteFiles} {
-		w.killProcess(processes[moved])
+	for index, copyFiles := range []func(){replaceFiles, overwriteFiles} {
+		if index == 0 {
+			w.stopProcess(processes[moved])
+		} else {
+			w.killProcess(processes[moved])
+		}
 		copyFiles()
 		process := w.startNode(nodeHome)
 		w.waitForReason(moved, "catching_up", remedy)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -9,9 +8,7 @@ import (
 
 // Validator 1 returns while the rebuild of validator 0 waits for it. The fetch timeout exceeds that of the test.
 func TestLongRebuildEndsOnceTheChainHasResumed(t *testing.T) {
-	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
-		t.Skip("set BULRUSH_LONG_TESTS to run this test")
-	}
+	skipUnlessLong(t)
 	w := newWorkspace(t)
 	w.eraRounds = 1024
 	processes, _, _ := w.launchFundedNetwork()

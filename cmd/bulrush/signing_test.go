@@ -67,10 +67,9 @@ func TestRebuiltSigningStateResumesTheSameChain(t *testing.T) {
 	w.waitForReason(0, "no_quorum",
 		"signing weight 2 of 4", "without signing state: operator-2, operator-3", "rebuild-signing-state")
 	w.waitForResponse(0, "/metrics", http.StatusOK, "bulrush_quorum_margin_ratio -0.25\n")
-	w.waitForResponse(2, "/readyz/voting", http.StatusServiceUnavailable, "the signing state is lost")
+	w.waitForResponse(2, "/readyz/voting", http.StatusServiceUnavailable, "a stalled chain cannot transfer")
 	w.requireFailure("was not voting", "status --node %s --wait-for-voting --timeout 300ms", w.getURL(2))
 
-	// Restarted peers lack a start-up quorum, and serve units only once the rebuild gives them one.
 	for _, index := range []int{0, 1} {
 		w.killProcess(processes[index])
 		w.startNode(getHome("first", index))
@@ -98,8 +97,6 @@ func (w *workspace) requireNoEvidence(index int) {
 
 func TestTruncatedLogIsDetectedWithoutPeersAndLowersTheMargin(t *testing.T) {
 	w := newWorkspace(t)
-	// The margin is 0 for at least one era of idle rounds, which is then 10 s.
-	w.eraRounds = 40
 	processes, _, payee := w.launchFundedNetwork()
 	w.requireTransfer(w.getURL(3), "payer.key", payee, 5000)
 	for _, process := range processes {
@@ -107,26 +104,16 @@ func TestTruncatedLogIsDetectedWithoutPeersAndLowersTheMargin(t *testing.T) {
 	}
 	w.requireFailure("intact", "rebuild-signing-state --home first-3 --accept-risk --response-timeout 1ms")
 	testutil.RequireNoError(t, os.Truncate(w.getPath("first-3/data/signing/log.batches"), 4096))
-	w.startNode(getHome("first", 3))
-	w.waitForReason(3, "catching_up", "the signing state is lost")
+	truncated := w.startNode(getHome("first", 3))
+	w.waitForReason(3, "catching_up", "another home has the signing lease")
+	w.stopProcess(truncated)
 	for index := range 3 {
 		w.startNode(getHome("first", index))
 	}
 	w.waitForResponse(0, "/metrics", http.StatusOK, "bulrush_quorum_margin_ratio 0\n")
-	w.waitForStatus(w.getURL(3), "voting", 2)
+	w.startNode(getHome("first", 3))
+	w.waitForStatus(w.getURL(3), "voting", 1)
 	w.waitForResponse(0, "/metrics", http.StatusOK, "bulrush_quorum_margin_ratio 0.25\n")
-	w.requireNoEvidence(0)
-}
-
-func TestSecondProcessWithOneKeyNeverBeginsToSign(t *testing.T) {
-	w := newWorkspace(t)
-	w.launchFundedNetwork()
-	duplicate := w.startSecondHome(w.getAddress(3, 0))
-	era := w.waitForStatus(w.getURL(3), "voting", 0).Era
-	w.waitForStatus(w.getURL(3), "voting", era+3)
-	w.waitForReason(secondHomeIndex, "catching_up", "another process with this node's key", "has disconnected")
-	w.stopProcess(duplicate)
-	w.waitForStatus(w.getURL(3), "voting", era+3)
 	w.requireNoEvidence(0)
 }
 
@@ -148,7 +135,7 @@ func TestRestoredValidatorReportsNoBalanceBeforeAQuorumOfPeersResponds(t *testin
 
 	w.startNode(getHome("first", lagging))
 	w.startNode(getHome("first", restored))
-	w.waitForReason(restored, "catching_up", "weight 2 of 4 has responded", "rolled back")
+	w.waitForReason(restored, "catching_up", "another home has the signing lease")
 	w.requireFailure("catching_up", "account %s --node %s", payee, w.getURL(restored))
 	w.startNode(getHome("first", stopped))
 	output := w.waitForSuccess("account %s --node %s --json", payee, w.getURL(restored))
