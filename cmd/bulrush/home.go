@@ -98,9 +98,9 @@ func newCheckConfigCommand() *cobra.Command {
 
 func newDiscardCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "discard-signing-state --home DIR", Short: "Make a home that was restored from a backup safe to start", Args: cobra.NoArgs,
+		Use: "discard-signing-state --home DIR", Short: "Make a home that was restored from a disk snapshot safe to start", Args: cobra.NoArgs,
 		Long: "A restored signing state may lack units that the validator signed later, and signing again would equivocate.\n" +
-			"This deletes it. The validator then catches up and signs nothing before the era after next.",
+			"This deletes it. The validator then catches up and signs nothing until the chain has granted it a new lease.",
 	}
 	directory := addHomeFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -112,7 +112,7 @@ func newDiscardCommand() *cobra.Command {
 		if err := opened.DiscardSigningState(); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Discarded the signing state of %s. The validator will sign nothing until the era after next.\n", *directory)
+		fmt.Fprintf(command.OutOrStdout(), "Discarded the signing state of %s. The validator will sign nothing until the chain has granted it a new lease.\n", *directory)
 		return nil
 	}
 	return command
@@ -121,9 +121,9 @@ func newDiscardCommand() *cobra.Command {
 func newConfirmMoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "confirm-moved-home --home DIR", Args: cobra.NoArgs,
-		Short: "Let a validator sign at once from a home that was moved after a crash",
-		Long: "A home that was copied without a clean stop looks like an old backup, so the validator does not sign from it at first.\n" +
-			"This command states that the original process had ended before the copy, and has not run since.\n" +
+		Short: "Let a moved home resume its signing lease, for a stalled chain",
+		Long: "A copied home looks like an old backup, so it signs only under a new lease, which a stalled chain cannot grant.\n" +
+			"This command states that the original process had ended before the copy, and never runs again.\n" +
 			"If that is false, the validator can sign twice and be banned. Never run it on a restored backup.",
 	}
 	directory := addHomeFlag(command)
@@ -141,7 +141,7 @@ func newRebuildCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "rebuild-signing-state --home DIR [--accept-risk]", Args: cobra.NoArgs,
 		Short: "Rebuild a stopped validator's lost signing state from its peers, to resume a stalled chain",
-		Long: "A validator without signing state signs nothing for two eras. If the others are no quorum, those eras never end.\n" +
+		Long: "A validator without signing state needs a new lease. If the others are no quorum, the chain cannot grant one.\n" +
 			"This command fetches the validator's own units from its peers, so that it continues after them at its next start.\n" +
 			"It refuses unless every validator responds, and those that kept their signing state weigh over a third.\n" +
 			"If a hostile validator withholds a unit of this key, the validator signs twice and is banned.\n" +

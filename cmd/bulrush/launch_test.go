@@ -37,7 +37,12 @@ func (w *workspace) launchNetwork(chainName, accountList string, indexes ...int)
 			w.runCommand("keygen --out %d.key", index)
 		}
 		name := getHome(chainName, index) + ".json"
-		w.writeFile(name, w.runCommand("genesis register --key %d.key --chain %s --name operator-%d --address %s", index, chainName, index, w.getAddress(index, 0)))
+		weight := 1
+		if w.weights != nil {
+			weight = w.weights[index]
+		}
+		w.writeFile(name, w.runCommand("genesis register --key %d.key --chain %s --name operator-%d --address %s --weight %d",
+			index, chainName, index, w.getAddress(index, 0), weight))
 		registrations = append(registrations, name)
 	}
 	w.runCommand("genesis build --chain %s --accounts %s --out %s --era-rounds %d --snapshot-interval %d %s",
@@ -174,7 +179,7 @@ func TestValidatorReturnsWithEmptyOrOldDisk(t *testing.T) {
 	var balance uint64
 	for _, replaceDisk := range []func(){
 		func() { restoreBackup(); w.runCommand("discard-signing-state --home %s", nodeHome) },
-		// An operator who forgets that command is protected by the peers' records.
+		// An operator who forgets that command is protected by the identity of the files.
 		restoreBackup,
 		func() {
 			testutil.RequireNoError(t, os.RemoveAll(nodeHome))
@@ -187,7 +192,7 @@ func TestValidatorReturnsWithEmptyOrOldDisk(t *testing.T) {
 		w.killProcess(process)
 		replaceDisk()
 		process = w.startNode(nodeHome)
-		if status := w.waitForStatus(w.getURL(3), "voting", 0); status.Era < era+2 {
+		if status := w.waitForStatus(w.getURL(3), "voting", 0); status.Era <= era {
 			t.Errorf("the validator votes in era %d after it lost its signing state in era %d", status.Era, era)
 		}
 		w.waitForBalance(w.getURL(3), payee, balance)

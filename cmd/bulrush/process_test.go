@@ -58,6 +58,8 @@ type workspace struct {
 	executable string
 	// eraRounds and snapshotInterval are the genesis parameters of launchNetwork.
 	eraRounds, snapshotInterval uint64
+	// weights, if set, has the weight of each validator of launchNetwork.
+	weights []int
 	// configureNode, if set, is called by launchNetwork before it starts each node.
 	configureNode func(index int)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// defaultVotingTimeout covers a catch-up and the two eras after a loss of the signing state.
+	// defaultVotingTimeout covers a catch-up and the grant of a signing lease.
 	defaultVotingTimeout = 10 * time.Minute
 	votingPollInterval   = 250 * time.Millisecond
 )

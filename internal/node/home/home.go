@@ -140,7 +140,7 @@ type CreateOptions struct {
 	// EditConfig, if set, changes that configuration before it is saved.
 	EditConfig func(*config.Config)
 	// OmitSigningState is for a key that may have signed on this chain before.
-	// The validator then signs nothing until the era after next. It also applies to every later Create of the home.
+	// The validator then signs only once the chain has granted it the lease. It also applies to every later Create of the home.
 	OmitSigningState bool
 }
 
