@@ -2,13 +2,11 @@ package replica
 
 import (
 	"testing"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestPoolTakesOnlyAuthenticRequestsOfValidatorsAndStandbys(t *testing.T) {
