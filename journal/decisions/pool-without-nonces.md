@@ -1,0 +1,59 @@
+# The pool without nonces
+
+## Problem
+
+With nonces, a transfer waited for its predecessors. The pool had four classes (ready, early, parked, unfunded), a memory of expired ids and a file of accepted ids, mostly so that `refused`
+could be trusted. It could not be: a refused transfer was still applied later. One invalid row blocked the 989 rows after it.
+
+Without nonces the order is free, but a new hole opens. A block drops an entry that cannot pay its fee, has expired or repeats an id, and such an entry takes space for nothing.
+
+## Decision
+
+One queue in the order of admission, a map by id, and one reservation per sender. `refused` and `unknown` describe one attempt, so the pool may evict a transfer whose funds are gone,
+and needs no record across restarts. `expired` comes only from the ledger's replay set or from a seal that was checked against its commit.
+
+| question | options | choice |
+| --- | --- | --- |
+| What does a leader reserve? | Fees only, as the design said. One transfer of the whole balance then leaves any number of later ones without a fee, and they fill the block for free. | Amounts and fees. |
+| Overdrafts | Never order them: simplest, but the sender waits 30 s for `expired` instead of getting `insufficient_funds`. Order them freely: an incoming payment lets one apply, which frees the rest of their fee. | 16 per sender, in a last pass. While one is unexecuted, the sender counts as empty. The worst case is 15 free entries for two fees. |
+| Where do overdrafts stand? | In the order of admission. Each node can hold 16 different ones of one sender, and a block takes 16 in all, so they would stay at the head of every honest batch. | Last in a batch, and 256 per pool outside its capacity. |
+| The next block's time | A fixed margin of 2 s: no transfer with a shorter lifetime could execute. No margin: anybody fills blocks with transfers that expire just before them. | The second longest of four block intervals, times the unexecuted blocks plus 2. At 300 ms per block, 0 of over 200 entries were dropped. |
+| `expired` for an old resend | A miss in the transfer index: cheap, but the index also lacks pruned and damaged blocks, and a wrong answer pays twice. | Rebuild the seal. Otherwise `unknown` with `pruned`. |
+| Hex recipients in binary requests | A flag per transfer, or no check. Binary transfers come from programs that hold keys, not text. | Only JSON and protobuf text carry the check. The Go client checks before it signs. |
+| Reverse proxies | A response field that says whether HTTP/2 reached the node: wrong for a proxy that speaks HTTP/2 and buffers. | `SubmitBatch` with one request, and an empty stream request as a probe. |
+| CORS | Every path. Any page that an operator visits could then read a private node's peers. | Every method but `ListPeers`. |
+
+## Cost
+
+One core of a shared Intel Xeon VM, with a verifier that is nearly free. The versions ran alternately, three times each; every run is listed. Figures are per transfer.
+
+| benchmark | 2bb55a1 | now |
+| --- | --- | --- |
+| `EntryNode`: admit, forward, remove | 3.35, 3.38, 3.39 µs; 3.1 allocations; 1,322 B | 2.20, 2.44, 2.48 µs; 2.0 allocations; 727 B |
+| `Leader`: 300 batches, cold caches | 2.04, 2.09, 2.14 µs; 0.18 allocations; 1,014 B | 2.46, 2.74, 2.77 µs; 0.18 allocations; 1,216 B |
+| `Refusal` | 0.87, 1.02, 1.02 µs; 317 B | 0.88, 1.06, 1.11 µs; 89 B |
+SERVICE_ROW
+| forwarded bytes | 144 | about 140 without a reference |
+| request bytes on a stream | 144 | 193 |
+
+The leader's extra 0.6 µs is mostly the look-up in the replay set: 0.5 µs of cache misses in a profile. Only the leader of a round pays it.
+At 65,000 transfers/s, one entry node for all of them spends 16% of a core in the pool, beside the signature checks.
+
+In the model of 300 pools at 60,000/s and 45 µs per transfer, throughput is equal (19,340 and 19,370/s), as are the median (2.2 s) and the maximum (11.8 and 11.9 s).
+The 99th percentile rose from 4.0 to 4.9 s. That is one run of each on different random traffic, and the cause is not known.
+
+## Wrong guesses
+
+- The estimate of an entry's size was first set to its true 82 bytes. The old estimate of 80 had been a tenth too high, and the limits depend on that slack:
+  the 99th percentile of the wait in a sudden overload rose from 11 to 13 rounds. With 90 it is 11 again.
+- The leader first credited every duplicate of an added id to its forwarder. 40 forwarders that repeated one transfer then had 31,352 entries decoded, against a limit of 1,832.
+- The JSON decoder counted braces to bound its memory. References can contain braces, so a valid request could fail. It now skips strings. The request limit rose to 3 MiB, since an indented one outgrew 2 MiB.
+
+## Scenarios of deleted tests
+
+| was | is |
+| --- | --- |
+| gaps, parking, expiry after 512 rounds | `TestTransferExpiresAtItsSecondAndNotBefore`, `TestRefusalsOfAFullPoolDelayNoAcceptedTransfer`, `TestInvalidTransfersOfASubmissionAffectNoOther` |
+| unfunded capacity, a known issue | `TestSendersThatMoveTheirFundsDoNotLimitAnother`, `TestSpentFundsRemoveOnlyTheUncoveredTransfers` |
+| accepted ids across restarts | `TestRefusalAfterARestartIsNotTerminal` |
+| `stale_nonce`, `nonce_pruned` | `TestOldTransferGetsItsResultInEveryState`, `TestTransferOfAMissingBlockIsNeverCalledExpired`, `TestInvalidSignaturePrecedesExpiry` |
