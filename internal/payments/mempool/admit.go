@@ -142,7 +142,7 @@ func (a *admission) refuseUndecided(reason api.Reason) {
 func (a *admission) decideAll() (undecidedCount int) {
 	pool := a.pool
 	// An entry that is inserted on the basis of an older state would miss its Removal.
-	for pool.mutex.Lock(); pool.executedHeight > a.state.Height && a.ledgerReason != api.ReasonHalted; pool.mutex.Lock() {
+	for pool.mutex.Lock(); pool.executedHeight > a.state.Height; pool.mutex.Lock() {
 		pool.mutex.Unlock()
 		a.readLedger()
 	}
