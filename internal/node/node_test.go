@@ -151,7 +151,7 @@ func requireFinalTransfer(t *testing.T, nodeClient *client.Client, key *keys.Pri
 		// The timeout of the wait for the node's threshold has no reason that the client decodes.
 		isStalled := slices.Contains(stallReasons, client.GetFailureReason(err)) || errors.Is(err, context.DeadlineExceeded) ||
 			connect.CodeOf(err) == connect.CodeDeadlineExceeded || strings.Contains(fmt.Sprint(err), "node is unavailable: timeout")
-		return !isStalled || !strings.HasPrefix(err.Error(), "read the nonce")
+		return !isStalled
 	})
 	if err != nil || result.Status != client.StatusFinal || result.Outcome != client.Applied {
 		t.Fatalf("transfer has result %+v and error %v", result, err)

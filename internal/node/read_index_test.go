@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
 
 // cappedDelayProcess receives messages at half speed while isSlow is set, until they are 4 s late.
@@ -28,7 +32,7 @@ func (p *cappedDelayProcess) HandleMessage(now time.Duration, peer transport.Pee
 	return nil
 }
 
-func TestNonceOfALaggingValidatorFollowsAFinalTransfer(t *testing.T) {
+func TestBalanceOfALaggingValidatorFollowsAFinalTransfer(t *testing.T) {
 	t.Parallel()
 	nodes, link := createNodesWithParameters(t, []chain.Weight{1, 100_000}, chain.GetDefaultParameters()), new(cappedDelayProcess)
 	nodes[0].hooks.WrapProcess = func(wrapped transport.Process) transport.Process {
@@ -44,11 +48,12 @@ func TestNonceOfALaggingValidatorFollowsAFinalTransfer(t *testing.T) {
 	link.isSlow.Store(true)
 	testutil.WaitUntil(t, testTimeout, "the delay has reached its cap", link.hasReachedCap.Load)
 	requireFinalTransfer(t, nodes[1].newClient(t, "http", nil), nodes[1].key)
-	laggingClient := nodes[0].newClient(t, "http", nil)
-	testutil.WaitUntil(t, testTimeout, "the lagging validator returns a nonce", func() bool {
-		nonce, err := laggingClient.GetNonce(t.Context(), nodes[1].key.GetPublicKey())
-		if err == nil && nonce != 1 {
-			t.Fatalf("the nonce is %d, expected 1", nonce)
+	laggingService := bulrushv1connect.NewBulrushServiceClient(http.DefaultClient, "http://"+nodes[0].settings.API.ListenAddress)
+	request := &bulrushv1.GetAccountRequest{Address: nodes[1].key.GetPublicKey().String(), WaitForNewBlocks: true}
+	testutil.WaitUntil(t, testTimeout, "the lagging validator returns a balance", func() bool {
+		response, err := laggingService.GetAccount(t.Context(), connect.NewRequest(request))
+		if expected := uint64(1_000_000 - 5000 - 1); err == nil && response.Msg.GetBalance() != expected {
+			t.Fatalf("the balance is %d, expected %d", response.Msg.GetBalance(), expected)
 		}
 		// A validator that has detected its lag may refuse the read.
 		link.isSlow.Store(false)

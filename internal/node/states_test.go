@@ -59,8 +59,8 @@ func (n *testNode) delayUntilRefusal(t *testing.T, link *laggingProcess, readySt
 // submitForgedTransfer returns the body of the response.
 func (n *testNode) submitForgedTransfer(t *testing.T) string {
 	t.Helper()
-	request := fmt.Sprintf(`{"transfers":[{"sender":"%s","recipient":"%s","amount":5000,"nonce":9,"signature":"%s"}],"timeout_ms":1}`,
-		n.key.GetPublicKey(), keys.Generate().GetPublicKey(), strings.Repeat("01", 64))
+	request := fmt.Sprintf(`{"transfers":[{"sender":"%s","recipient":"%s","amount":5000,"expires_at":%d,"max_fee":1,"signature":"%s"}],"timeout_ms":1}`,
+		n.key.GetPublicKey(), n.key.GetPublicKey(), time.Now().Unix()+30, strings.Repeat("01", 64))
 	response, err := http.Post("http://"+n.settings.API.ListenAddress+"/bulrush.v1.BulrushService/Submit", "application/json", strings.NewReader(request))
 	testutil.RequireNoError(t, err)
 	body, err := io.ReadAll(response.Body)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -57,13 +58,14 @@ func TestRefusalAfterARestartIsNotTerminal(t *testing.T) {
 
 // forgetExpiry appends final blocks until the ledger has no ids of pooltest.Expiry, and the block cache none of the earlier blocks.
 func (n *testNode) forgetExpiry() {
-	for second := range uint64(cacheCapacity/blockOverhead + 1) {
-		n.appendBlockAt(pooltest.Expiry + 60*second)
+	isForgotten := func() bool {
+		statuses, _ := n.config.Ledger.LookupKeys([]transfer.Key{{ExpiresAt: pooltest.Expiry, ID: chain.Hash{0xff}}})
+		return statuses[0] == replay.Forgotten
+	}
+	for second := uint64(0); second <= cacheCapacity/blockOverhead || !isForgotten(); second++ {
+		n.appendBlockAt(pooltest.Expiry + second)
 	}
 	n.reportFinal(33)
-	if statuses, _ := n.config.Ledger.LookupKeys([]transfer.Key{{ExpiresAt: pooltest.Expiry}}); statuses[0] != replay.Forgotten {
-		n.tb.Fatalf("the ledger has the status %d, expected %d", statuses[0], replay.Forgotten)
-	}
 }
 
 func TestOldTransferGetsItsResultInEveryState(t *testing.T) {
