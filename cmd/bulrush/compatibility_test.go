@@ -15,11 +15,13 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // A recorded network has five validators of weight 1 and an archive. One validator is banned, so
@@ -133,7 +135,17 @@ func (w *workspace) extractRecording(path string) (recorded recording) {
 			}
 		})
 	}
-	testutil.RequireNoError(w.t, json.Unmarshal([]byte(w.readFile("recording.json")), &recorded))
+	text := w.readFile("recording.json")
+	testutil.RequireNoError(w.t, json.Unmarshal([]byte(text), &recorded))
+	// The recorded releases printed addresses in hex.
+	network, err := genesis.Load(w.getPath(recordedChain + "/" + genesis.FileName))
+	testutil.RequireNoError(w.t, err)
+	for _, hexAddress := range append(recorded.Payers, recorded.Payee) {
+		var address chain.PublicKey
+		testutil.RequireNoError(w.t, address.UnmarshalText([]byte(hexAddress)))
+		text = strings.ReplaceAll(text, hexAddress, types.FormatAddress(network.ChainID, address))
+	}
+	testutil.RequireNoError(w.t, json.Unmarshal([]byte(text), &recorded))
 	return recorded
 }
 
@@ -226,6 +238,7 @@ func (w *workspace) requireResumption(recorded *recording) {
 		w.requireRecordedEvidence(recorded, index)
 	}
 	w.requireRecordedArchive(recorded)
+	w.requireResolvedPayments(recorded)
 	w.startNode(getHome(recordedChain, bannedIndex))
 	w.waitForReason(bannedIndex, "halted", "banned: ")
 }
@@ -324,6 +337,17 @@ func (w *workspace) requireRecordedArchive(recorded *recording) {
 	}
 	w.runCommand("proof %s --out new-proof.json %s", recorded.Transfers[0].ID, flags)
 	w.requireRecordedProof(recorded, "new-proof.json")
+}
+
+// requireResolvedPayments requires a proved result for each payment that a nonce file holds without one.
+func (w *workspace) requireResolvedPayments(recorded *recording) {
+	for _, pending := range recorded.PendingPayments {
+		output := w.waitForSuccess("resolve %s.nonces --node %s --genesis %s/genesis.json --json", pending.KeyFile, w.getURL(observerIndex), recordedChain)
+		expected := map[bool]string{false: "expired", true: "final"}[pending.IsExecuted]
+		if results := decodeLines[commandOutput](w.t, output); len(results) != 1 || results[0].Status != expected {
+			w.t.Errorf("resolve printed %s for %+v, expected one payment that is %s", output, pending, expected)
+		}
+	}
 }
 
 func (w *workspace) requireRecordedProof(recorded *recording, name string) {

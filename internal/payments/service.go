@@ -190,9 +190,6 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 		// The index of a former archive would stay outside the disk cap.
 		return errors.Join(err, s.Close())
 	}
-	if err := store.ClearReplacedRanges(); err != nil {
-		return errors.Join(err, s.Close())
-	}
 	s.waiters.startDispatcher()
 	return nil
 }
@@ -224,8 +221,7 @@ func (s *Service) openIndex(name string, visitKeys func(chain.Height, func(*bloc
 	}
 	return blockindex.Open(blockindex.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.Directory, name), ChainID: s.config.Network.ChainID,
-		// An unanchored block may be replaced.
-		ListRanges: s.store.ListAnchoredRanges, VisitKeys: visitKeysWithHeapLimit, MayBeReplaced: s.store.OverlapsReplacedBlocks,
+		ListRanges: s.store.ListRanges, VisitKeys: visitKeysWithHeapLimit, MayBeReplaced: s.store.OverlapsUnprovenBlocks,
 		MaxSegmentBytes: maxSegmentBytes, KeepsPruned: s.config.Archive, Logger: s.config.Logger,
 	})
 }

@@ -36,17 +36,6 @@ func (s *store) createVersion1Guard() error {
 	return storage.WriteFile(s.fileSystem, guard.getPath(version1GuardFileName), nil)
 }
 
-// FindVersion1Height returns the height of the newest state of store version 1 in path, or 0. It writes nothing.
-func FindVersion1Height(fileSystem storage.FS, path string) (newest chain.Height) {
-	names, _ := fileSystem.List(path)
-	for _, name := range names {
-		if height, isState := parseHeightName(version1StateFilePrefix, name); isState && name != version1GuardName {
-			newest = max(newest, height)
-		}
-	}
-	return newest
-}
-
 // migrateVersion1 converts the states of store version 1, oldest first. It removes a state file
 // only after that state's head is durable, so the next Open continues an interrupted migration.
 func (s *store) migrateVersion1() error {

@@ -116,13 +116,3 @@ func TestLedgerWithoutTheGuardOpensOnAFullDisk(t *testing.T) {
 type fullFS struct{ storage.FS }
 
 func (fullFS) Create(string) (storage.File, error) { return nil, syscall.ENOSPC }
-
-func TestFindVersion1HeightIgnoresTheGuard(t *testing.T) {
-	blocks, _ := generateNonceChain(t, 15, 21)
-	config, files := newTestConfig(), buildVersion1Files(t, blocks)
-	files[version1GuardName] = nil
-	writeFiles(t, config, files)
-	if height := FindVersion1Height(config.FS, config.Directory); height != 18 {
-		t.Errorf("height is %d, expected 18", height)
-	}
-}

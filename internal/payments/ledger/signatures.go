@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -46,18 +45,6 @@ func (l *Ledger) checkSignatures(payload *Payload) {
 	if l.config.Verifier.VerifyAll(batch.checks) {
 		payload.signatures = signaturesValid
 	}
-}
-
-// VerifySignatures implements application.Executor.
-func (l *Ledger) VerifySignatures(block *chain.Block, commit *chain.Commit, encodedPayload []byte) error {
-	payload, err := l.decodePayload(encodedPayload, false)
-	if err != nil || (block.Rules >= chain.RulesVersion1 && commit.OutcomeCount == 0) {
-		return err
-	}
-	if l.checkSignatures(payload); payload.IsVoid() {
-		return fmt.Errorf("%w payload at height %d: one of its %d signatures is wrong", chain.ErrInvalid, block.Height, len(payload.entries))
-	}
-	return nil
 }
 
 // applyPayload returns the outcomes of payload. From rules version 1 on, a wrong signature drops

@@ -50,24 +50,3 @@ func TestWrongSignatureDropsTheWholeBlock(t *testing.T) {
 		}
 	}
 }
-
-func TestVerifySignaturesAcceptsAWrongSignatureOnlyInAVoidBlock(t *testing.T) {
-	l := openNewLedger(t)
-	for _, isForged := range []bool{false, true} {
-		signed := newSignedTransfer(0, 1, 300, 0)
-		if isForged {
-			signed.Signature[0]++
-		}
-		encoded := buildTestPayload(t, l, signed).GetBytes()
-		for rules := range chain.LatestRulesVersion + 1 {
-			for outcomeCount := range uint32(2) {
-				err := l.VerifySignatures(&chain.Block{Rules: rules}, &chain.Commit{OutcomeCount: outcomeCount}, encoded)
-				if isForged && (rules == chain.RulesVersion0 || outcomeCount != 0) {
-					requireErrorIs(t, err, chain.ErrInvalid)
-				} else {
-					testutil.RequireNoError(t, err)
-				}
-			}
-		}
-	}
-}

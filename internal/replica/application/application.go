@@ -56,10 +56,6 @@ type Executor interface {
 	// the block of commit, whose height is at most that of GetLastCommit. An error
 	// means that the bytes are invalid.
 	VerifyOutcomes(commit *chain.Commit, payload, outcomes []byte) error
-	// VerifySignatures returns an error that wraps chain.ErrInvalid if payload has a wrong signature,
-	// unless the rules of block make it void and commit says so. The height of block is at most one
-	// above that of GetLastCommit.
-	VerifySignatures(block *chain.Block, commit *chain.Commit, payload []byte) error
 	// GetLastCommit returns the commit of the last executed block. After a
 	// restart it may be older than the last call to Execute.
 	GetLastCommit() chain.Commit

@@ -209,17 +209,6 @@ func (a *Application) VerifyOutcomes(commit *chain.Commit, _, outcomes []byte) e
 	return nil
 }
 
-// VerifySignatures implements application.Executor.
-func (a *Application) VerifySignatures(block *chain.Block, commit *chain.Commit, encoded []byte) error {
-	entries, err := readEntries(codec.NewReader(encoded))
-	payload := &Payload{Entries: entries}
-	payload.AdoptCommit(commit)
-	if payload.checkEntries(block); !payload.isVoid && slices.ContainsFunc(entries, isForged) {
-		return fmt.Errorf("%w: block %d applies a forged entry", chain.ErrInvalid, block.Height)
-	}
-	return err
-}
-
 // GetLastCommit implements application.Executor.
 func (a *Application) GetLastCommit() chain.Commit { return a.commit }
 
