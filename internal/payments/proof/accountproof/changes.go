@@ -12,7 +12,7 @@ import (
 
 const (
 	// LevelCount is the number of levels of Changes.
-	LevelCount = 4
+	LevelCount = 6
 	// frozenLevel has the changes up to a snapshot whose root is not committed yet.
 	frozenLevel = LevelCount - 1
 )
@@ -22,9 +22,10 @@ type level struct{ created, changed run }
 
 // Changes is the preimage of a state root, with the accounts that changed after the base. It is immutable.
 //
-// Each block is merged into level 0. With a radix of the cube root of the snapshot interval, level 0 is
-// merged into level 1 every radix blocks, and level 1 into level 2 every radix² blocks. At a snapshot
-// height all three become the frozen level, which is dropped when that snapshot becomes the base.
+// Each block is merged into level 0. Every radix^n blocks, the levels below n are merged into level n. The radix
+// is the fifth root of the snapshot interval, 4 by default. At a snapshot height they all become the frozen
+// level, which is dropped when that snapshot becomes the base. More levels would lengthen a proof, and fewer
+// would hash an entry more often (journal/decisions/account-proofs.md).
 type Changes struct {
 	// ActivationHeight is the height of the last state before rules version 2, which is the first base.
 	ActivationHeight chain.Height
@@ -96,21 +97,19 @@ func (c *Changes) AddBlock(commit *chain.Commit, snapshotInterval chain.Height, 
 }
 
 // getTargetLevel returns the level that absorbs the block at height and all lower levels.
-func getTargetLevel(height, snapshotInterval chain.Height) int {
-	radix := chain.Height(2)
-	for radix*radix*radix < snapshotInterval {
+func getTargetLevel(height, snapshotInterval chain.Height) (depth int) {
+	offset, radix := height%snapshotInterval, chain.Height(2)
+	if offset == 0 {
+		return frozenLevel
+	}
+	for radix*radix*radix*radix*radix < snapshotInterval {
 		radix++
 	}
-	switch offset := height % snapshotInterval; {
-	case offset == 0:
-		return frozenLevel
-	case offset%(radix*radix) == 0:
-		return 2
-	case offset%radix == 0:
-		return 1
-	default:
-		return 0
+	// offset is below the fifth power, so depth is below frozenLevel.
+	for ; offset%radix == 0; offset /= radix {
+		depth++
 	}
+	return depth
 }
 
 // ComputeStateRoot returns the value of chain.Commit.StateRoot.

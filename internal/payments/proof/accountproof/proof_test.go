@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// snapshotInterval gives a radix of 3.
-	snapshotInterval = 27
+	// snapshotInterval gives a radix of 2.
+	snapshotInterval = 32
 	initialCount     = 300
 	// fullHeight has changes in every level.
-	fullHeight = snapshotInterval + 9 + 3 + 1
+	fullHeight = 2*snapshotInterval - 1
 )
 
 // getAddress returns addresses of which each 4 share their first bytes.
@@ -61,7 +61,8 @@ func (c *testChain) addBlock() {
 	}
 	c.commit.Height++
 	c.commit.Time += 100
-	if c.commit.Height > snapshotInterval && c.commit.Height%snapshotInterval == 20 {
+	// The latest possible height lets the frozen level exist together with all others.
+	if c.snapshot != nil && c.commit.Height%snapshotInterval == 0 {
 		c.base, c.commit.SnapshotHeight, c.commit.SnapshotRoot = c.snapshot, c.snapshot.Height, c.snapshot.ComputeHash()
 	}
 	c.changes = c.changes.AddBlock(&c.commit, snapshotInterval, accountprooftest.ComputeChanges(before, c.accounts))
@@ -153,7 +154,7 @@ func TestFalseAbsenceIsRejected(t *testing.T) {
 }
 
 func TestProofOfAnotherStateIsRejected(t *testing.T) {
-	c, address := newTestChain(2*snapshotInterval), getAddress(5)
+	c, address := newTestChain(2*snapshotInterval+1), getAddress(5)
 	earlier := c.proveCurrent(t, 5)
 	c.addBlock()
 	uncommitted, snapshotError := c.snapshot.ProveSnapshot(address)
@@ -222,6 +223,25 @@ func TestAddressSetDoesNotDependOnEarlierSets(t *testing.T) {
 		rebuilt := accountproof.NewAddressSet(nil, count)
 		if rebuilt.AddAddresses(addresses); set.ComputeRoot() != rebuilt.ComputeRoot() {
 			t.Fatalf("the extended set of %d addresses differs from a new one", count)
+		}
+	}
+}
+
+// The sizes give chunks with one leaf, with a partial leaf or subtree, and a last chunk of one account.
+func TestLeavesOfEveryShapeMatchTheChunkHash(t *testing.T) {
+	var accounts []accountprooftest.Account
+	for _, count := range []int{1, 32, 33, 64, 65, 513, 1025, 1700, 16384, 32769} {
+		for len(accounts) < count {
+			accounts = append(accounts, accountprooftest.Account{Address: getAddress(len(accounts)), Balance: uint64(len(accounts))})
+		}
+		state := accountprooftest.NewState(8, 1, accounts)
+		for _, number := range []int{0, count / 3, count * 9 / 10, count - 1} {
+			encoded, err := state.ProveSnapshot(getAddress(number))
+			testutil.RequireNoError(t, err)
+			account, err := accountproof.Verify(&chain.Commit{SnapshotRoot: state.ComputeHash()}, getAddress(number), encoded)
+			if err != nil || account.Balance != uint64(number) {
+				t.Fatalf("account %d of %d is %+v with error %v", number, count, account, err)
+			}
 		}
 	}
 }

@@ -1,11 +1,8 @@
 package accountproof
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
-
-	"lukechampine.com/blake3/bao"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -16,8 +13,6 @@ const (
 	addressSize = len(chain.PublicKey{})
 	hashSize    = len(chain.Hash{})
 	indexSize   = 4
-	// maxSliceSize bounds a Bao slice: the length of the chunk, the parent nodes and one leaf of 1 KiB.
-	maxSliceSize = 8 + transfer.MaxPathLength*2*hashSize + 1024
 )
 
 // Summary describes the accounts at one height. Their addresses, in index order, and then their records
@@ -66,7 +61,7 @@ func readSummary(reader *codec.Reader) *Summary {
 // itemLocation is the position of an address or a record in the chunks.
 type itemLocation struct {
 	chunkIndex              uint32
-	chunkSize, offset, size uint64
+	chunkSize, offset, size int
 }
 
 func (s *Summary) countChunks(itemSize int) uint32 {
@@ -77,8 +72,8 @@ func (s *Summary) locateItem(firstChunk, accountIndex uint32, itemSize int) item
 	size, chunkSize := uint64(itemSize), uint64(s.ChunkSize)
 	position := uint64(accountIndex) * size
 	return itemLocation{
-		chunkIndex: firstChunk + uint32(position/chunkSize), offset: position % chunkSize, size: size,
-		chunkSize: min(chunkSize, uint64(s.AccountCount)*size-position/chunkSize*chunkSize),
+		chunkIndex: firstChunk + uint32(position/chunkSize), offset: int(position % chunkSize), size: itemSize,
+		chunkSize: int(min(chunkSize, uint64(s.AccountCount)*size-position/chunkSize*chunkSize)),
 	}
 }
 
@@ -88,37 +83,4 @@ func (s *Summary) locateAddress(accountIndex uint32) itemLocation {
 
 func (s *Summary) locateRecord(accountIndex uint32) itemLocation {
 	return s.locateItem(s.countChunks(addressSize), accountIndex, RecordSize)
-}
-
-// proveItem appends the hash of the chunk at location, its path and a Bao slice. BLAKE3 is a Merkle tree
-// with leaves of 1 KiB, and a slice is one leaf with the nodes above it.
-func (w *proofWriter) proveItem(state *State, location itemLocation) {
-	chunk, err := state.Source.ReadChunk(int(location.chunkIndex))
-	if err != nil {
-		w.recordError(err)
-		return
-	}
-	tree, chunkHash := bao.EncodeBuf(chunk, 0, false)
-	var slice bytes.Buffer
-	w.recordError(bao.ExtractSlice(&slice, bytes.NewReader(tree), nil, 0, location.offset, location.size))
-	w.encoded = append(w.encoded, chunkHash[:]...)
-	w.appendPath(transfer.BuildTree(state.ChunkHashes).GetPath(int(location.chunkIndex)))
-	w.encoded = codec.AppendPrefixed(w.encoded, slice.Bytes())
-}
-
-// verifyItem reads what proveItem appended, and returns the item or nil.
-func (r proofReader) verifyItem(s *Summary, location itemLocation) []byte {
-	chunkHash, chunkCount := chain.ReadHash(r.Reader), s.countChunks(addressSize)+s.countChunks(RecordSize)
-	if !transfer.VerifyPath(s.ChunkRoot, chunkHash, location.chunkIndex, chunkCount, r.readPath()) {
-		r.Failf("the hash of chunk %d is not that of the state at height %d", location.chunkIndex, s.Height)
-		return nil
-	}
-	// A slice authenticates the length that it states only if it has the last leaf.
-	if slice := r.ReadPrefixed(maxSliceSize); len(slice) >= 8 && binary.LittleEndian.Uint64(slice) == location.chunkSize {
-		if item, isValid := bao.VerifySlice(slice, 0, location.offset, location.size, chunkHash); isValid {
-			return item
-		}
-	}
-	r.Failf("the bytes at offset %d do not match the hash of chunk %d", location.offset, location.chunkIndex)
-	return nil
 }
