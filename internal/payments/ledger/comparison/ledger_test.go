@@ -16,10 +16,17 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// ledgerStore also decodes payloads and computes ids, outcome trees and snapshot roots; pebbleStore does not.
+const (
+	blockInterval = 50 * time.Millisecond
+	expirySeconds = 30
+)
+
+// ledgerStore also decodes payloads and keeps the replay set, and computes ids and all roots; pebbleStore does not.
 type ledgerStore struct {
 	tb     testing.TB
 	ledger *ledger.Ledger
+	// blockTime is that of the last prepared block.
+	blockTime chain.Timestamp
 }
 
 func openLedger(tb testing.TB, directory string, accountCount int, _ bool) store {
@@ -33,16 +40,19 @@ func openLedger(tb testing.TB, directory string, accountCount int, _ bool) store
 	}
 	opened, err := ledger.Open(config)
 	testutil.RequireNoError(tb, err)
-	return ledgerStore{tb, opened}
+	return &ledgerStore{tb: tb, ledger: opened}
 }
 
-func (s ledgerStore) prepareBlock(payments []payment) func() {
+func (s *ledgerStore) prepareBlock(payments []payment) func() {
+	s.blockTime = s.blockTime.Add(blockInterval)
+	block := &chain.Block{Rules: chain.RulesVersion2, Time: s.blockTime}
 	builder := s.ledger.NewPayloadBuilder(chain.MaxPayloadLimit, len(payments))
 	for _, added := range payments {
 		accounts := ledger.TransferAccounts{
 			SenderIndex: ledger.AccountIndex(added.sender), RecipientIndex: ledger.AccountIndex(added.recipient),
 		}
-		if !builder.AddWithAccounts(&transfer.Transfer{Amount: added.amount, Nonce: added.nonce}, chain.Hash{}, accounts) {
+		unsigned := transfer.Transfer{Amount: added.amount, PaymentID: added.id, ExpiresAt: block.Time.ToSeconds() + expirySeconds, MaxFee: fee}
+		if !builder.AddWithAccounts(&unsigned, chain.Hash{}, accounts) {
 			s.tb.Fatalf("%d transfers do not fit in a block", len(payments))
 		}
 	}
@@ -50,22 +60,26 @@ func (s ledgerStore) prepareBlock(payments []payment) func() {
 	return func() {
 		payload, err := s.ledger.DecodePayload(encoded)
 		if err == nil {
-			_, _, err = s.ledger.Execute(pooltest.NewBlock(s.ledger.GetLastCommit(), nil), payload)
+			// An adopted commit with outcomes replaces the signature checks.
+			payload.AdoptCommit(&chain.Commit{OutcomeCount: 1})
+			parent := s.ledger.GetLastCommit()
+			block.Height, block.Parent = parent.Height+1, parent.BlockID
+			_, _, err = s.ledger.Execute(block.Seal(), payload)
 		}
 		testutil.RequireNoError(s.tb, err)
 		payload.(*ledger.Payload).Release()
 	}
 }
 
-func (s ledgerStore) getAccount(address chain.PublicKey) account {
+func (s *ledgerStore) getAccount(address chain.PublicKey) account {
 	state, err := s.ledger.GetAccount(address)
 	testutil.RequireNoError(s.tb, err)
-	return account{state.Balance, state.Nonce}
+	return account{state.Balance, state.EntryCount}
 }
 
-func (s ledgerStore) flushChanges() { testutil.RequireNoError(s.tb, s.ledger.Flush()) }
+func (s *ledgerStore) flushChanges() { testutil.RequireNoError(s.tb, s.ledger.Flush()) }
 
-func (s ledgerStore) closeStore() { testutil.RequireNoError(s.tb, s.ledger.Close()) }
+func (s *ledgerStore) closeStore() { testutil.RequireNoError(s.tb, s.ledger.Close()) }
 
 func BenchmarkLedger(b *testing.B) { runStoreBenchmarks(b, openLedger) }
 
@@ -81,7 +95,7 @@ func BenchmarkRestore(b *testing.B) {
 			source.flushChanges()
 			for b.Loop() {
 				destination := openLedger(b, b.TempDir(), accountCount, true)
-				measureRestore(b, destination.(ledgerStore).ledger, source.(ledgerStore).ledger)
+				measureRestore(b, destination.(*ledgerStore).ledger, source.(*ledgerStore).ledger)
 				destination.closeStore()
 			}
 		})

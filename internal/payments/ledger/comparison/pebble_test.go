@@ -84,15 +84,13 @@ func (s *pebbleStore) prepareBlock(payments []payment) func() {
 	return func() {
 		for index, executed := range payments {
 			sender := s.getAccount(senders[index])
-			if sender.nonce != executed.nonce {
+			if executed.amount+fee > sender.balance || executed.recipient == executed.sender {
+				s.changed[senders[index]] = account{sender.balance - fee, sender.entryCount + 1}
 				continue
 			}
-			if executed.amount > sender.balance {
-				executed.amount = 0
-			}
-			s.changed[senders[index]] = account{sender.balance - executed.amount, sender.nonce + 1}
+			s.changed[senders[index]] = account{sender.balance - executed.amount - fee, sender.entryCount + 1}
 			recipient := s.getAccount(recipients[index])
-			s.changed[recipients[index]] = account{recipient.balance + executed.amount, recipient.nonce}
+			s.changed[recipients[index]] = account{recipient.balance + executed.amount, recipient.entryCount + 1}
 		}
 		if len(s.changed) >= writeBackLimit {
 			s.flushChanges()
@@ -112,7 +110,7 @@ func (s *pebbleStore) flushChanges() {
 		batch := s.database.NewBatch()
 		for index := range chunk {
 			written := s.changed[chunk[index]]
-			testutil.RequireNoError(s.tb, batch.Set(chunk[index][:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, written.balance), written.nonce), nil))
+			testutil.RequireNoError(s.tb, batch.Set(chunk[index][:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, written.balance), written.entryCount), nil))
 		}
 		testutil.RequireNoError(s.tb, errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
 	}

@@ -27,7 +27,7 @@ const preparedBlockCount = 256
 
 var accountCounts = []int{1_000_000, 10_000_000, 100_000_000}
 
-type account struct{ balance, nonce uint64 }
+type account struct{ balance, entryCount uint64 }
 
 type store interface {
 	// prepareBlock does the unmeasured work for a block and returns the measured work.
@@ -71,8 +71,8 @@ func measureStore(b *testing.B, openStore storeOpener, accountCount int, isCache
 	b.ReportMetric(createTime.Seconds(), "create-cpu-s")
 	for range 1000 {
 		number := payments.drawAccount()
-		if nonce := measured.getAccount(getAddress(number)).nonce; nonce != uint64(payments.nonces[number]) {
-			b.Fatalf("account %d has nonce %d, expected %d", number, nonce, payments.nonces[number])
+		if count := measured.getAccount(getAddress(number)).entryCount; count != uint64(payments.entryCounts[number]) {
+			b.Fatalf("account %d has %d entries, expected %d", number, count, payments.entryCounts[number])
 		}
 	}
 }
