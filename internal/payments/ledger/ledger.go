@@ -169,7 +169,14 @@ func (l *Ledger) recoverStore() error {
 			return err
 		}
 	}
-	return l.resetState(l.store.catalog.getNewest())
+	newest := l.store.catalog.getNewest()
+	if newest.getHeight() == 0 && l.config.Network.Parameters.Rules >= chain.RulesVersion2 {
+		// The first block needs this result, which takes seconds for 100 million accounts.
+		if _, err := l.getActivationManifest(newest.manifest); err != nil {
+			return err
+		}
+	}
+	return l.resetState(newest)
 }
 
 // resetState makes state the whole state. No flush may be in progress.

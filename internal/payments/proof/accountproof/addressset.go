@@ -64,12 +64,32 @@ func (s *AddressSet) GetAccountCount() uint32 { return s.accountCount }
 
 // AddAddresses adds the concatenated addresses of the next accounts.
 func (s *AddressSet) AddAddresses(addresses []byte) {
-	for index, key := range ComputeKeys(addresses) {
-		extendChain(&s.heads[key>>s.keyShift], addresses[index*addressSize:])
-		s.accountCount++
+	keys := ComputeKeys(addresses)
+	s.accountCount += uint32(len(keys))
+	var digests [64]chain.Hash
+	for len(keys) > 0 {
+		// A batch extends each chain at most once.
+		var isExtended [1 << maxBucketBits / 64]uint64
+		count := 0
+		for ; count < min(len(keys), len(digests)); count++ {
+			bucket := keys[count] >> s.keyShift
+			if isExtended[bucket/64]>>(bucket%64)&1 != 0 {
+				break
+			}
+			isExtended[bucket/64] |= 1 << (bucket % 64)
+		}
+		shabatch.HashMessages(digests[:count], hashSize+addressSize, func(index int, message []byte) {
+			*(*chain.Hash)(message) = s.heads[keys[index]>>s.keyShift]
+			copy(message[hashSize:], addresses[index*addressSize:])
+		})
+		for index, key := range keys[:count] {
+			s.heads[key>>s.keyShift] = digests[index]
+		}
+		keys, addresses = keys[count:], addresses[count*addressSize:]
 	}
 }
 
+// extendChain is one step of AddAddresses.
 func extendChain(head *chain.Hash, address []byte) {
 	var preimage [hashSize + addressSize]byte
 	copy(preimage[copy(preimage[:], head[:]):], address)
