@@ -42,7 +42,7 @@ func openState(ctx context.Context, opened *home.Home, verifier chain.Verifier) 
 	state.ledger, err = ledger.Open(ledger.Config{
 		Directory: opened.GetPath(home.LedgerDirectory), Network: opened.Network, Verifier: verifier,
 		GenesisAccounts: cancelAccountsWithContext(ctx, genesis.ReadAccounts(opened.GetPath(genesis.AccountsFileName), opened.Genesis.Accounts)),
-		GenesisCount:    opened.Genesis.Accounts.Count, BeforeFlush: state.syncStore,
+		GenesisCount:    opened.Genesis.Accounts.Count, BeforeFlush: state.syncStore, IsArchive: opened.Config.Storage.Archive,
 		OnDamagedSnapshot: func(cause error) {
 			newLogger(os.Stderr, opened.Config.Log).Warn("an earlier state of the ledger is damaged and is removed", "cause", cause)
 		},

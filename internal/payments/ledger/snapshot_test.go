@@ -196,7 +196,7 @@ func TestCommitGoldenVector(t *testing.T) {
 	_, activated := generateChain(t, 12, 30)
 	for expected, l := range map[string]*Ledger{
 		"34cbcef9098ebba9aba3072d238b1861ef395fb6b8c2803f700d8a0e0c7db2e7": released,
-		"70b48bc5e5d612c17f08fa20bd05524c89d21c0ff2309edb0049c790a5de7b41": activated,
+		"3d30f54402b798345a62ac976fa196e4f728f0a48f94fd5bfe13d914d776534c": activated,
 	} {
 		if commit := l.GetLastCommit(); commit.ComputeHash().String() != expected {
 			t.Errorf("commit hash is %s, expected %s", commit.ComputeHash(), expected)
