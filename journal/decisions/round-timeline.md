@@ -1,0 +1,7 @@
+# The round on the testbed under rules version 2
+
+## Question for many machines
+
+One machine cannot show what a message costs on the testbed's hosts, nor how five validators take turns on one core while 55 other machines wait for them.
+Do leases, early era ends and the larger transfers cost latency there, against 2bb55a1? And which steps make up the round and the tail in `fork-bomb` and `burst`?
+The testbed's 63 machines are the smallest set that runs those scenarios as defined.
