@@ -157,6 +157,8 @@ func TestHomesOfEarlierReleasesResume(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(strings.TrimPrefix(path, "testdata/compatibility/"), func(t *testing.T) {
+			// Most of the time goes to the wait that precedes the resumption of a lease.
+			t.Parallel()
 			w := newWorkspace(t)
 			recorded := w.extractRecording(path)
 			for index := range observerIndex + 1 {
