@@ -132,6 +132,7 @@ func newBuildCommand() *cobra.Command {
 		document := genesis.New(*chainName, parameters, validators, genesis.AccountsSummary{})
 		if list.Export != nil {
 			document.PredecessorChainID, document.PredecessorCommit = list.Export.ChainID, list.Export.GetCommit()
+			document.PredecessorSealRoot = list.Export.SealRoot
 		}
 		if heavy, isAvoidable, err := document.ListHeavyValidators(); err != nil {
 			return err
@@ -185,6 +186,9 @@ func printExport(output io.Writer, export *genesis.Export) {
 	fmt.Fprintf(output, "origin       %s (%s)\nheight       %d\ncommit hash  %s\naccounts     %d\nsupply       %d\n",
 		export.ChainName, export.ChainID, export.Height, export.CommitHash,
 		export.Accounts.Count, export.Accounts.Supply)
+	if export.SealRoot != (chain.Hash{}) {
+		fmt.Fprintf(output, "seal root    %s\n", export.SealRoot)
+	}
 }
 
 func newValidateCommand() *cobra.Command {
@@ -206,7 +210,8 @@ func newValidateCommand() *cobra.Command {
 // printParameters writes rows of two cells, and an empty line.
 func printParameters(table io.Writer, document *genesis.Document) {
 	if commit := document.PredecessorCommit; commit != (genesis.ExportedCommit{}) {
-		fmt.Fprintf(table, "predecessor\t%s\nexported height\t%d\nexported commit hash\t%s\n\n", document.PredecessorChainID, commit.Height, commit.Hash)
+		fmt.Fprintf(table, "predecessor\t%s\nexported height\t%d\nexported commit hash\t%s\nexported seal root\t%s\n\n",
+			document.PredecessorChainID, commit.Height, commit.Hash, document.PredecessorSealRoot)
 	}
 	parameters := document.Parameters
 	windowSeconds, capacity := parameters.GetExpiryWindowSeconds(), uint64(parameters.GetReplayCapacity())

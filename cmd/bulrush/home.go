@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/node"
@@ -190,6 +191,9 @@ func newExportCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\n", *path)
+		if summary.SealRoot != (chain.Hash{}) {
+			fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Publish it with the new genesis, for `bulrush resolve --seal`.\n", *path+node.SealFileSuffix)
+		}
 		printExport(command.OutOrStdout(), &summary)
 		if !*isDraft {
 			fmt.Fprintf(command.OutOrStdout(), "%s is retired: it never signs for this chain again.\n", *directory)

@@ -19,8 +19,14 @@ func newResolveCommand() *cobra.Command {
 		"and exits with 0 if all are final or expired."
 	current.addThresholdFlag()
 	current.addTrustFlags()
+	sealPath := command.Flags().String("seal", "", "the .seal file of an export: resolve a payment of the exported chain against its successor's --genesis, without a node")
+	command.MarkFlagsMutuallyExclusive("seal", "node")
+	command.MarkFlagsMutuallyExclusive("seal", "chain-id")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		path := arguments[0]
+		if command.Flags().Changed("seal") {
+			return current.resolveWithLastSeal(path, *sealPath)
+		}
 		legacyFile, err := readNonceFile(path)
 		if err != nil {
 			return err
@@ -31,7 +37,7 @@ func newResolveCommand() *cobra.Command {
 			}
 			record, err := client.NewFileStore(path).Load(ctx)
 			if err == nil && record.ChainID != network.ChainID {
-				err = fmt.Errorf("%s is for chain %s, so resolve it at an archive of that chain", path, record.ChainID)
+				err = fmt.Errorf("%s is for chain %s, so resolve it at a node of that chain, or with the --seal of its export", path, record.ChainID)
 			}
 			if err != nil {
 				return err

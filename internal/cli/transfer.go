@@ -85,6 +85,9 @@ func (o *resultOutput) formatText() string {
 		text = fmt.Sprintf("final at %d%%: %s at height %d, index %d\n", o.ThresholdPercent, o.Outcome, o.Height, o.Index)
 	case client.StatusExpired:
 		text = fmt.Sprintf("expired at %d%%: the transfer was not ordered and never will be\n", o.ThresholdPercent)
+		if o.ThresholdPercent == 0 {
+			text = "expired: the chain was exported without the transfer\n"
+		}
 	}
 	if o.ID != "" {
 		text += "id " + o.ID + "\n"

@@ -15,6 +15,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -23,6 +25,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
+
+// SealFileSuffix follows the path of an export in the path of its last seal.
+const SealFileSuffix = ".seal"
 
 // ExportAccounts writes the balances after the last executed block of a stopped
 // node to a new CSV file. It needs no peer, so it works on a halted network.
@@ -62,12 +67,28 @@ func ExportAccounts(homeDirectory, outputPath string, isDraft bool) (summary gen
 		ChainName: opened.Genesis.ChainName, ChainID: opened.Network.ChainID,
 		Height: commit.Height, CommitHash: commit.ComputeHash(), Accounts: accounts, IsDraft: isDraft,
 	}
+	// A draft has no seal, because its chain can still order transfers.
+	if commit.IsExtended && !isDraft {
+		if summary.SealRoot, err = writeLastSeal(outputPath+SealFileSuffix, state); err != nil {
+			return summary, err
+		}
+	}
 	return summary, fileio.WriteAtomically(outputPath, func(writer io.Writer) error {
 		if err := genesis.WriteExport(writer, &summary, state.ledger.StreamAccounts()); err != nil || isDraft {
 			return err
 		}
 		return opened.RetireSigning()
 	})
+}
+
+// writeLastSeal seals all remaining expiry times of the exported chain, and returns the root.
+func writeLastSeal(path string, state *chainState) (chain.Hash, error) {
+	keys, err := state.ledger.ListUnsealedKeys()
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	seal := proof.BuildLastSeal(state.home.Network.ChainID, transfer.GetSealEnd(new(state.ledger.GetLastCommit())), keys)
+	return seal.GetRoot(), fileio.WriteAtomically(path, seal.WriteFile)
 }
 
 // recoverFinalBlocks executes the stored blocks, and then the final blocks that

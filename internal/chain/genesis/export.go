@@ -3,6 +3,7 @@ package genesis
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -18,6 +19,7 @@ const (
 	exportLineFormat = "# bulrush export version=%d chain=%s chain_id=%x height=%d commit_hash=%x " +
 		"accounts=%d supply=%d accounts_sha256=%x"
 	exportChecksumSize = 4
+	sealField          = " seal_root="
 	draftField         = " draft"
 	// exportMarker identifies the origin line in any row, and after an edit of its beginning.
 	exportMarker = "accounts_sha256="
@@ -32,6 +34,8 @@ type Export struct {
 	Height     chain.Height
 	CommitHash chain.Hash
 	Accounts   AccountsSummary
+	// SealRoot covers the transfers that the chain had ordered and not yet sealed. It is zero before rules version 2.
+	SealRoot chain.Hash
 	// IsDraft is set if the exported home may sign again, so that its chain can grow beyond Height.
 	IsDraft bool
 }
@@ -54,6 +58,9 @@ func (e *Export) GetCommit() ExportedCommit {
 func (e *Export) formatLine() string {
 	line := fmt.Sprintf(exportLineFormat, exportVersion, e.ChainName, e.ChainID[:], e.Height,
 		e.CommitHash[:], e.Accounts.Count, e.Accounts.Supply, e.Accounts.SHA256[:])
+	if e.SealRoot != (chain.Hash{}) {
+		line += sealField + e.SealRoot.String()
+	}
 	if e.IsDraft {
 		line += draftField
 	}
@@ -76,6 +83,10 @@ func findExport(prefix string) (*Export, error) {
 	if fieldCount > 0 && version != exportVersion {
 		return nil, fmt.Errorf("the export has version %d, but this build reads version %d",
 			version, exportVersion)
+	}
+	if _, rest, found := strings.Cut(line, sealField); found {
+		text, _, _ := strings.Cut(rest, " ")
+		err = errors.Join(err, export.SealRoot.UnmarshalText([]byte(text)))
 	}
 	copy(export.ChainID[:], chainID)
 	copy(export.CommitHash[:], commitHash)

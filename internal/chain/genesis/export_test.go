@@ -21,7 +21,7 @@ var exportedAccounts = append([]Account{{Balance: 77}}, testAccounts...)
 func writeTestExport(tb testing.TB) (*Export, string) {
 	summary, err := SummarizeAccounts(StreamAccounts(exportedAccounts))
 	testutil.RequireNoError(tb, err)
-	export := &Export{"old-chain", chain.Hash{1}, 4938, chain.Hash{2}, summary, false}
+	export := &Export{"old-chain", chain.Hash{1}, 4938, chain.Hash{2}, summary, chain.Hash{9}, false}
 	var text strings.Builder
 	testutil.RequireNoError(tb, WriteExport(&text, export, StreamAccounts(exportedAccounts)))
 	return export, text.String()

@@ -55,6 +55,8 @@ type Document struct {
 	PredecessorChainID chain.Hash `json:"predecessor_chain_id,omitzero"`
 	// PredecessorCommit is the last commit of that export.
 	PredecessorCommit ExportedCommit `json:"predecessor_commit,omitzero"`
+	// PredecessorSealRoot is the Export.SealRoot of that export.
+	PredecessorSealRoot chain.Hash `json:"predecessor_seal_root,omitzero"`
 	// Salt is random, so that two builds never have the same chain id. It is zero in a genesis of an earlier release.
 	Salt chain.Hash `json:"salt,omitzero"`
 }
@@ -63,6 +65,7 @@ type Document struct {
 const (
 	saltTag = 0x40 + iota
 	predecessorCommitTag
+	predecessorSealRootTag
 )
 
 // New returns a document of the current format version. BuildNetwork and Save validate it.
@@ -233,6 +236,9 @@ func (d *Document) computeChainID() chain.Hash {
 	}
 	if d.PredecessorCommit != (ExportedCommit{}) {
 		content = d.PredecessorCommit.appendEncoding(append(content, predecessorCommitTag))
+	}
+	if d.PredecessorSealRoot != (chain.Hash{}) {
+		content = append(append(content, predecessorSealRootTag), d.PredecessorSealRoot[:]...)
 	}
 	return chain.HashParts(chain.DomainGenesis, content)
 }

@@ -80,6 +80,7 @@ func TestChainIDCoversEverythingButAddresses(t *testing.T) {
 		"supply":          func(d *Document) { d.Accounts.Supply++ },
 		"salt":            func(d *Document) { d.Salt[31]++ },
 		"exported height": func(d *Document) { d.PredecessorCommit.Height++ },
+		"seal root":       func(d *Document) { d.PredecessorSealRoot[0]++ },
 		"exported hash":   func(d *Document) { d.PredecessorCommit.Hash[0]++ },
 		"hash":            func(d *Document) { d.Accounts.SHA256[0]++ },
 	} {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -26,6 +27,12 @@ type LastSeal struct {
 func BuildLastSeal(chainID chain.Hash, start transfer.Key, keys []transfer.Key) *LastSeal {
 	content := transfer.Segment{KeyRange: transfer.KeyRange{Start: start, End: transfer.MaxKey}, Keys: keys}
 	return &LastSeal{Seal: transfer.BuildSeal(chainID, content), ChainID: chainID}
+}
+
+// LookupTransfer reports whether the seal's range has the transfer, and if so whether it was ordered.
+func (s *LastSeal) LookupTransfer(expiresAt uint64, id chain.Hash) (isCovered, isOrdered bool) {
+	key := transfer.Key{ExpiresAt: expiresAt, ID: id}
+	return s.Contains(key), slices.Contains(s.Keys, key)
 }
 
 // WriteFile writes the contents of a seal file.

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestPaymentsOfAnExportedChainAreResolvedWithItsLastSeal(t *testing.T) {
+	w := newWorkspace(t)
+	payer, payee := w.runCommand("keygen --out payer.key"), w.runCommand("keygen --out payee.key")
+	w.writeFile("accounts.csv", fmt.Sprintf("address,balance\n%s,%d\n%s,1000\n", payer, initialBalance, payee))
+	// With this window, no block seals the transfer before the export.
+	processes := w.launchNetwork("first", "accounts.csv --expiry-window-seconds 3600", 0)
+	w.runCommand("transfer --node %s --key payer.key --to %s --amount 5000 --payment-file paid.json --timeout %s", w.getURL(0), payee, testTimeout)
+	w.stopProcess(processes[0])
+
+	paid, err := client.NewFileStore(w.getPath("paid.json")).Load(t.Context())
+	testutil.RequireNoError(t, err)
+	key, err := keys.Load(w.getPath("payer.key"))
+	testutil.RequireNoError(t, err)
+	for name, change := range map[string]func(*client.PaymentRecord){
+		"pending.json":   func(record *client.PaymentRecord) { record.Transfer.PaymentID++ },
+		"scheduled.json": func(record *client.PaymentRecord) { record.Transfer.ExpiresAt = transfer.MaxExpiry },
+		"earlier.json":   func(record *client.PaymentRecord) { record.Transfer.ExpiresAt = 1 },
+		"foreign.json":   func(record *client.PaymentRecord) { record.ChainID[0]++ },
+	} {
+		record := paid
+		change(&record)
+		(*transfer.Transfer)(&record.Transfer).Sign(record.ChainID, key)
+		w.writeFile(name, string(record.EncodeFile()))
+	}
+
+	exported := requireMatch(t, w.runCommand("export --home first-0 --out export.csv"), `(?s)commit hash +(\w+).*seal root +(\w+)`)
+	w.writeFile("second.json", w.runCommand("genesis register --key 0.key --chain second --name a --address %s", w.getAddress(0, 0)))
+	output := w.runCommand("genesis build --chain second --out second second.json --accounts export.csv --commit-hash %s", exported[1])
+	requireMatch(t, output, "exported seal root +"+exported[2])
+
+	const resolve = "resolve %s --seal %s --genesis %s/genesis.json"
+	for name, expected := range map[string]string{
+		"pending.json": "expired: the chain was exported", "scheduled.json": "expired: the chain was exported", "paid.json": "unknown: ordered",
+		"earlier.json": "unknown: pruned", "foreign.json": "but the seal is for chain", "absent.json": "is missing or empty",
+	} {
+		w.requireFailure(expected, resolve, name, "export.csv.seal", "second")
+	}
+	seal, err := os.ReadFile(w.getPath("export.csv.seal"))
+	testutil.RequireNoError(t, err)
+	w.writeFile("omitting.seal", string(seal[:len(seal)-transfer.KeySize]))
+	w.requireFailure("damaged or belongs to another export", resolve, "paid.json", "omitting.seal", "second")
+	w.requireFailure("not the seal of an export", resolve, "paid.json", "export.csv", "second")
+	w.requireFailure("has no predecessor_seal_root", resolve, "pending.json", "export.csv.seal", "first")
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+)
+
+// reasonOrdered reports a transfer that the exported chain has ordered. A seal does not hold its outcome.
+const reasonOrdered client.Reason = "ordered"
+
+const oldNodeAdvice = "run `bulrush resolve` with the --genesis and a --node of the exported chain"
+
+// resolveWithLastSeal prints whether the exported chain ended without the transfer in the payment file at path.
+func (i *invocation) resolveWithLastSeal(path, sealPath string) error {
+	seal, err := i.loadLastSeal(sealPath)
+	if err != nil {
+		return err
+	}
+	record, err := client.NewFileStore(path).Load(i.command.Context())
+	switch {
+	case err != nil:
+		return err
+	case record == client.PaymentRecord{}:
+		return fmt.Errorf("%s is missing or empty", path)
+	case record.ChainID != seal.ChainID:
+		return fmt.Errorf("%s is for chain %s, but the seal is for chain %s", path, record.ChainID, seal.ChainID)
+	}
+	result := client.Result{ID: record.Transfer.ComputeID(seal.ChainID), Transfer: record.Transfer, Status: client.StatusUnknown}
+	switch isCovered, isOrdered := seal.LookupTransfer(record.Transfer.ExpiresAt, result.ID); {
+	case !isCovered:
+		result.Reason, result.Err = client.ReasonPruned, errors.New("a block before the export has sealed the transfer; "+oldNodeAdvice)
+	case isOrdered:
+		result.Reason, result.Err = reasonOrdered, errors.New("the exported chain has ordered the transfer; for its outcome, "+oldNodeAdvice)
+	default:
+		result.Status = client.StatusExpired
+	}
+	return i.printResult(result, buildTransferOutput(&client.Network{ChainID: seal.ChainID}, result))
+}
+
+// loadLastSeal reads the seal file at path, which the trusted genesis must cover.
+func (i *invocation) loadLastSeal(path string) (*proof.LastSeal, error) {
+	genesisPath := i.trust.findGenesisPath()
+	if genesisPath == "" {
+		return nil, errors.New("--seal needs --genesis or " + genesisVariable + ": the genesis.json of the exported chain's successor")
+	}
+	document, _, err := genesis.LoadDocument(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	if document.PredecessorSealRoot == (client.Hash{}) {
+		return nil, fmt.Errorf("%s has no predecessor_seal_root, expected the genesis that was built from the export", genesisPath)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("--seal: %w", err)
+	}
+	defer file.Close()
+	seal, err := proof.ReadLastSeal(file, document.PredecessorSealRoot)
+	if err != nil {
+		return nil, fmt.Errorf("--seal %s: %w", path, err)
+	}
+	return seal, nil
+}
