@@ -50,7 +50,9 @@ func openLoadedLedger(b *testing.B) *Ledger {
 func BenchmarkProveAccount(b *testing.B) {
 	l := openLoadedLedger(b)
 	commit := l.GetLastCommit()
-	proveSnapshot := func(address chain.PublicKey) (AccountProof, error) { return l.ProveAccountAt(commit.SnapshotHeight, address) }
+	proveSnapshot := func(address chain.PublicKey) (AccountProof, error) {
+		return l.ProveAccountAt(commit.SnapshotHeight, address)
+	}
 	for _, variant := range []struct {
 		name        string
 		prove       func(chain.PublicKey) (AccountProof, error)

@@ -36,6 +36,7 @@ func (c testChain) verifyProof(proved AccountProof, address chain.PublicKey) (ac
 		Height: commit.Height, Time: commit.Time, IsActivation: !commit.IsExtended,
 		Exists: exists, Index: account.Index, Balance: modelled.balance, EntryCount: modelled.getEntryCount(),
 	}
+	expected.IsGenesisAccount = exists && account.Index < genesisCount
 	if expected.IsActivation {
 		expected.Nonce = modelled.counter
 	}

@@ -69,6 +69,7 @@ func (c *testChain) addBlock() {
 	c.commit.StateRoot = c.changes.ComputeStateRoot()
 	if c.commit.Height%snapshotInterval == 0 {
 		c.snapshot = accountprooftest.NewState(c.commit.Height, c.commit.Time, c.accounts)
+		c.snapshot.GenesisCount = initialCount
 	}
 }
 
@@ -82,7 +83,7 @@ func (c *testChain) proveCurrent(tb testing.TB, number int) []byte {
 func (c *testChain) getExpectedAccount(number int) accountproof.Account {
 	expected := accountproof.Account{Height: c.commit.Height, Time: c.commit.Time}
 	if number < len(c.accounts) {
-		expected.Exists, expected.Index = true, uint32(number)
+		expected.Exists, expected.Index, expected.IsGenesisAccount = true, uint32(number), number < initialCount
 		expected.Balance, expected.EntryCount = c.accounts[number].Balance, c.accounts[number].EntryCount
 	}
 	return expected
@@ -106,7 +107,9 @@ func TestActivationProofShowsTheNonceOfAnAccountThatChangedSince(t *testing.T) {
 	number := slices.IndexFunc(c.accounts, func(account accountprooftest.Account) bool { return account.Nonce != 0 && account.EntryCount != 0 })
 	encoded, err := c.activation.ProveActivation(c.changes, getAddress(number))
 	testutil.RequireNoError(t, err)
-	expected := accountproof.Account{IsActivation: true, Exists: true, Index: uint32(number), Balance: uint64(number), Nonce: uint64(number % 7)}
+	expected := accountproof.Account{
+		IsActivation: true, Exists: true, IsGenesisAccount: true, Index: uint32(number), Balance: uint64(number), Nonce: uint64(number % 7),
+	}
 	if account, err := accountproof.Verify(&c.commit, getAddress(number), encoded); err != nil || account != expected {
 		t.Fatalf("the account is %+v with error %v, expected %+v", account, err, expected)
 	}
