@@ -45,14 +45,14 @@ func newAggregationState(config *Config, self chain.ValidatorIndex) aggregationS
 // sendCoreMessages sends the messages of output. hasForwarded says that the collector gets a packet anyway.
 func (r *Replica) sendCoreMessages(output *consensus.Output, hasForwarded bool) {
 	if output.LeaderTimeoutCount > 0 {
-		r.directUntil = r.now + directAfterTimeout
-		if r.lastAggregated.Message != nil {
-			r.sendEncoded(r.lastAggregated.Peer, r.lastAggregated.Message)
-			r.lastAggregated.Message = nil
+		r.aggregation.directUntil = r.now + directAfterTimeout
+		if r.aggregation.lastAggregated.Message != nil {
+			r.sendEncoded(r.aggregation.lastAggregated.Peer, r.aggregation.lastAggregated.Message)
+			r.aggregation.lastAggregated.Message = nil
 		}
 	}
 	if output.MustSync {
-		r.lastAggregated.Message = nil
+		r.aggregation.lastAggregated.Message = nil
 	}
 	for _, send := range output.Sends {
 		r.announceDistances(send.Peer)
@@ -65,11 +65,11 @@ func (r *Replica) sendCoreMessages(output *consensus.Output, hasForwarded bool) 
 // sendThroughAggregators returns false if send must go directly.
 func (r *Replica) sendThroughAggregators(send consensus.Send) bool {
 	groupCount := r.validators.Len() / aggregationGroupSize
-	if send.Message[0] != wire.KindUnits || groupCount < minAggregationGroups || r.now < r.directUntil ||
-		r.topology[r.self] != nil || !r.hasQuorumMargin() {
+	if send.Message[0] != wire.KindUnits || groupCount < minAggregationGroups || r.now < r.aggregation.directUntil ||
+		r.distances.topology[r.self] != nil || !r.hasQuorumMargin() {
 		return false
 	}
-	sealed := r.sealer.SealMessage(send.Peer, send.Message)
+	sealed := r.aggregation.sealer.SealMessage(send.Peer, send.Message)
 	if sealed == nil {
 		return false
 	}
@@ -85,7 +85,7 @@ func (r *Replica) sendThroughAggregators(send consensus.Send) bool {
 			r.sendEncoded(aggregator, sealed)
 		}
 	}
-	r.lastAggregated = send
+	r.aggregation.lastAggregated = send
 	return true
 }
 
@@ -113,9 +113,9 @@ func (r *Replica) handleAggregationMessage(peer chain.ValidatorIndex, encoded []
 	}
 	var err error
 	if encoded[0] == aggregation.KindSealed {
-		err = r.aggregator.AddMessage(r.now, peer, encoded)
+		err = r.aggregation.aggregator.AddMessage(r.now, peer, encoded)
 	} else {
-		err = r.sealer.OpenAggregate(encoded, func(origin chain.ValidatorIndex, message []byte) {
+		err = r.aggregation.sealer.OpenAggregate(encoded, func(origin chain.ValidatorIndex, message []byte) {
 			if message[0] == wire.KindUnits {
 				r.counters.AggregatedMessages++
 				r.handleValidatorMessage(origin, message)

@@ -28,7 +28,7 @@ func TestKnownIssueDiskImageGivesItsOldFinalHeight(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.ExpectFailure(t, "a node without peers cannot distinguish a disk image from a restart", func() error {
 		height, reportedHeight := after.finalHeights[chain.NetworkThreshold], before.finalHeights[chain.NetworkThreshold]
-		if observer.continuity.AllowsFinalHeight() && height < reportedHeight {
+		if observer.recovery.continuity.AllowsFinalHeight() && height < reportedHeight {
 			return fmt.Errorf("the final height is %d after %d", height, reportedHeight)
 		}
 		return nil

@@ -45,7 +45,7 @@ func newRelayBudgets(network *chain.Network) []tokenbucket.Bucket {
 func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	defer r.endStage(StageBroadcast, r.beginStage())
 	encoded := wire.Encode(r.era, proposal)
-	r.recordBroadcast(r.now, len(encoded))
+	r.payloads.drain.recordBroadcast(r.now, len(encoded))
 	nextLeader, hasNextLeader := r.core.FindLeader()
 	var peers, relays []chain.ValidatorIndex
 	for index := range r.validators.Len() {
@@ -74,7 +74,7 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	}
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
 	relays = relays[:shape.CountRelays()]
-	groups := r.topology.AssignReceivers(r.self, relays, shape, r.random)
+	groups := r.distances.topology.AssignReceivers(r.self, relays, shape, r.random)
 	key := r.buildBroadcastKey(r.self, proposal)
 	shards, err := broadcast.Encode(r.config.Network, r.signing.GetIdentitySigner(), key, encoded,
 		shape.DataShards, shape.TotalShards, relays, wire.KindShard, groups...)

@@ -107,7 +107,7 @@ func TestProposalsOfOtherRoundsDoNotEvictTheAwaitedPayload(t *testing.T) {
 	for offset := range chain.Round(4 * maxOffers) {
 		deliverProposal(100 + offset)
 	}
-	if offerCount := len(f.offers); offerCount > maxOffers || !f.takeOffer(&payloadEntry{header: awaited}) {
+	if offerCount := len(f.payloads.offers); offerCount > maxOffers || !f.takeOffer(&payloadEntry{header: awaited}) {
 		t.Errorf("%d offers are held, expected at most %d that include the payload of round 1", offerCount, maxOffers)
 	}
 }

@@ -76,7 +76,7 @@ func (r *Replica) holdProposal(leader chain.ValidatorIndex, proposal *wire.Propo
 		early.height, early.blockID = block.Height, block.ID
 		early.payload = encoded[len(encoded)-len(proposal.Payload):]
 	}
-	r.earlyProposals.addProposal(early)
+	r.payloads.earlyProposals.addProposal(early)
 	r.counters.ProposalsHeld++
 	r.core.ReduceBundle(leader, proposal)
 	r.inbox = append(r.inbox, inboundMessage{leader, proposal})
@@ -93,15 +93,15 @@ func (r *Replica) isProposalDue(early earlyProposal) bool {
 // deliverEarlyProposals moves the first proposals whose round the core has reached to the inbox.
 func (r *Replica) deliverEarlyProposals() {
 	bundleBytes := 0
-	for index, early := range r.earlyProposals {
+	for index, early := range r.payloads.earlyProposals {
 		if r.isProposalDue(early) && bundleBytes < maxDeliveredBundleBytes {
 			bundleBytes += len(early.encoded) - len(early.payload)
-			r.earlyProposals[index].isDelivered = true
+			r.payloads.earlyProposals[index].isDelivered = true
 			_, message := r.decodeMessage(transport.PeerID(early.leader), early.encoded)
 			r.inbox = append(r.inbox, inboundMessage{early.leader, message})
 		}
 	}
-	r.earlyProposals = slices.DeleteFunc(r.earlyProposals, func(early earlyProposal) bool {
+	r.payloads.earlyProposals = slices.DeleteFunc(r.payloads.earlyProposals, func(early earlyProposal) bool {
 		return early.isDelivered && early.height <= r.config.Store.GetLastCommit().Height
 	})
 }

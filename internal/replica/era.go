@@ -80,24 +80,25 @@ func (r *Replica) getDurableCheckpoint() *chain.Checkpoint {
 // getProvenCheckpoint returns the latest verified checkpoint, which may be the target of catch-up. Hostile
 // validators can complete a checkpoint for one node alone, and no honest peer serves its blocks before it holds it too.
 func (r *Replica) getProvenCheckpoint() *chain.Checkpoint {
-	if durable := r.getDurableCheckpoint(); getEraAfter(durable) >= getEraAfter(r.target) {
+	if durable := r.getDurableCheckpoint(); getEraAfter(durable) >= getEraAfter(r.eraChange.target) {
 		return durable
 	}
-	return r.target
+	return r.eraChange.target
 }
 
 // getProvenEra returns the highest era for which this node has verified a checkpoint.
-func (r *Replica) getProvenEra() chain.Era { return max(r.getStoreEra(), r.era, getEraAfter(r.target)) }
+func (r *Replica) getProvenEra() chain.Era {
+	return max(r.getStoreEra(), r.era, getEraAfter(r.eraChange.target))
+}
 
 // createCore replaces the core by an empty one for the era after r.checkpoint.
 // previous is the core of the era before if it ran to that era's end, or nil.
 func (r *Replica) createCore(previous *consensus.Core) {
 	start := r.config.Network.GetEraStart(r.checkpoint)
 	r.era, r.isRunning, r.inbox = start.Era, false, nil
-	r.unstoredPayloads = map[chain.Hash][]byte{}
-	r.payloadState = payloadState{payloads: map[chain.Hash]*payloadEntry{}}
+	r.payloads = payloadState{entries: map[chain.Hash]*payloadEntry{}, unstored: map[chain.Hash][]byte{}}
 	config := consensus.Config{
-		HasSparseLinks: func() bool { return r.hasSparseLinks },
+		HasSparseLinks: func() bool { return r.links.areSparse },
 		Network:        r.config.Network, Start: start, Self: r.self, Threshold: r.config.Threshold, Timing: r.config.Timing,
 		Host: host{r}, Logger: r.config.Logger.With("era", start.Era), Evidence: r.evidence,
 		Random: r.random, Estimator: r.estimator, Peers: r.peers, Counters: &r.counters.Counters,
@@ -141,8 +142,8 @@ func (r *Replica) beginCore(isSynchronized bool) {
 		}
 	}
 	r.core.Begin(r.now, r.config.Store.GetLastCommit(), isSynchronized)
-	for index, waiting := range r.futureMessages {
-		r.futureMessages[index] = futureMessages{}
+	for index, waiting := range r.eraChange.futureMessages {
+		r.eraChange.futureMessages[index] = futureMessages{}
 		for _, encoded := range waiting.messages {
 			r.handleValidatorMessage(chain.ValidatorIndex(index), encoded)
 		}
@@ -219,18 +220,18 @@ func (r *Replica) rotateEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 // messages of the next era, and tells a sender in an earlier era that it is behind.
 func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.Kind, encoded []byte) bool {
 	if era >= r.era && kind == wire.KindUnits {
-		r.pausedUntil[peer] = 0
+		r.subscription.pausedUntil[peer] = 0
 	}
 	switch {
 	case era > r.era:
 		r.notePeerEra(peer, era)
-		waiting := &r.futureMessages[peer]
+		waiting := &r.eraChange.futureMessages[peer]
 		if r.isRunning && era == r.era+1 && len(waiting.messages) < maxFutureMessages && waiting.bytes+len(encoded) <= maxFutureBytes {
 			waiting.messages, waiting.bytes = append(waiting.messages, encoded), waiting.bytes+len(encoded)
 		}
-	case r.now < r.servedCheckpoints[peer].noticeAt:
+	case r.now < r.eraChange.servedCheckpoints[peer].noticeAt:
 	case era < r.getProvenEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest):
-		r.servedCheckpoints[peer].noticeAt = r.now + eraNoticeInterval
+		r.eraChange.servedCheckpoints[peer].noticeAt = r.now + eraNoticeInterval
 		// The envelope's era tells peer that it is behind. It requests the checkpoint unless it completes it itself.
 		r.enqueueResponse(peer, scheduler.ClassControl, func(int) ([]byte, int) {
 			return wire.Encode(r.getProvenEra(), &wire.CheckpointRequest{}), 0
@@ -241,24 +242,24 @@ func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.K
 
 // notePeerEra schedules a checkpoint request if peer claims an era that is not proven.
 func (r *Replica) notePeerEra(peer chain.ValidatorIndex, era chain.Era) {
-	if era <= r.getProvenEra() || r.standby.isActive || slices.Contains(r.peersAhead, peer) {
+	if era <= r.getProvenEra() || r.standby.isActive || slices.Contains(r.eraChange.peersAhead, peer) {
 		return
 	}
 	// A running node normally completes the checkpoint itself, from a bundle that is in transit.
 	requestAt := r.now
 	if r.isRunning && era == r.era+1 {
-		requestAt += r.checkpointRequests.GetTimeout()
+		requestAt += r.eraChange.checkpointRequests.GetTimeout()
 	}
-	r.checkpointRequests.AddRequest(struct{}{}, requestAt)
-	r.peersAhead = append(r.peersAhead, peer)
+	r.eraChange.checkpointRequests.AddRequest(struct{}{}, requestAt)
+	r.eraChange.peersAhead = append(r.eraChange.peersAhead, peer)
 }
 
 func (r *Replica) requestCheckpoint() {
-	if r.err != nil || len(r.peersAhead) == 0 {
+	if r.err != nil || len(r.eraChange.peersAhead) == 0 {
 		return
 	}
-	due, deadline := r.checkpointRequests.TakeDueRequests(r.now, func(_ struct{}, peer transport.PeerID) requester.Rank {
-		if slices.Contains(r.peersAhead, chain.ValidatorIndex(peer)) {
+	due, deadline := r.eraChange.checkpointRequests.TakeDueRequests(r.now, func(_ struct{}, peer transport.PeerID) requester.Rank {
+		if slices.Contains(r.eraChange.peersAhead, chain.ValidatorIndex(peer)) {
 			return requester.RankOther
 		}
 		return requester.RankExcluded
@@ -267,18 +268,18 @@ func (r *Replica) requestCheckpoint() {
 	for _, request := range due {
 		peer := chain.ValidatorIndex(request.Peer)
 		r.sendMessage(peer, r.getProvenEra(), &wire.CheckpointRequest{})
-		r.peersAhead = slices.DeleteFunc(r.peersAhead, func(other chain.ValidatorIndex) bool { return other == peer })
+		r.eraChange.peersAhead = slices.DeleteFunc(r.eraChange.peersAhead, func(other chain.ValidatorIndex) bool { return other == peer })
 	}
 }
 
 func (r *Replica) cancelCheckpointRequest() {
-	r.peersAhead = nil
-	r.checkpointRequests.RemoveRequest(struct{}{})
+	r.eraChange.peersAhead = nil
+	r.eraChange.checkpointRequests.RemoveRequest(struct{}{})
 }
 
 func (r *Replica) serveCheckpoint(peer chain.ValidatorIndex, peerEra chain.Era) {
 	r.notePeerEra(peer, peerEra)
-	checkpoint, served := r.getProvenCheckpoint(), &r.servedCheckpoints[peer]
+	checkpoint, served := r.getProvenCheckpoint(), &r.eraChange.servedCheckpoints[peer]
 	if peerEra < getEraAfter(checkpoint) && (checkpoint.Block.Era != served.era || r.now >= served.repeatAt) {
 		r.serveRequest(peer, func() wire.Message {
 			served.era, served.repeatAt = checkpoint.Block.Era, r.now+checkpointRepeatInterval
@@ -295,7 +296,7 @@ func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.
 		r.penalizePeer(transport.PeerID(peer), err)
 		return
 	}
-	r.checkpointRequests.RecordResponse(r.now, struct{}{}, transport.PeerID(peer), requester.OutcomeComplete)
+	r.eraChange.checkpointRequests.RecordResponse(r.now, struct{}{}, transport.PeerID(peer), requester.OutcomeComplete)
 	r.adoptCheckpoint(checkpoint)
 }
 
@@ -314,8 +315,8 @@ func (r *Replica) startCatchUp(target *chain.Checkpoint) {
 	if !r.catchUp.IsActive() {
 		r.counters.CatchUps++
 	}
-	r.isRunning, r.inbox, r.target = false, nil, target
-	clear(r.futureMessages)
+	r.isRunning, r.inbox, r.eraChange.target = false, nil, target
+	clear(r.eraChange.futureMessages)
 	r.catchUp.Start(r.now, target)
 	r.deadline = r.now
 }

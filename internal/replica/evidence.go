@@ -28,8 +28,8 @@ type followerEvidenceState struct {
 	// scannedHeight is the highest block whose evidence was taken.
 	scannedHeight chain.Height
 	// scannedEra is the last era whose bans were compared with the evidence.
-	scannedEra  chain.Era
-	banRequests *requester.Requester[chain.ValidatorIndex]
+	scannedEra chain.Era
+	requests   *requester.Requester[chain.ValidatorIndex]
 }
 
 func (r *Replica) newBanRequester() *requester.Requester[chain.ValidatorIndex] {
@@ -69,20 +69,20 @@ func (r *Replica) logEvidence(evidence *chain.Evidence) {
 // collectEvidence takes the evidence of the blocks up to height. The log must exist.
 func (r *Replica) collectEvidence(height chain.Height) {
 	store := r.config.Store
-	if checkpoint := store.GetLatestCheckpoint(); r.scannedEra < getEraAfter(checkpoint) {
-		r.scannedEra, r.scannedHeight = getEraAfter(checkpoint), max(r.scannedHeight, checkpoint.Block.Height)
+	if checkpoint := store.GetLatestCheckpoint(); r.bans.scannedEra < getEraAfter(checkpoint) {
+		r.bans.scannedEra, r.bans.scannedHeight = getEraAfter(checkpoint), max(r.bans.scannedHeight, checkpoint.Block.Height)
 		for index, standing := range checkpoint.Block.NextStandings {
 			if validator := chain.ValidatorIndex(index); standing.Banned && r.findEvidence(validator) == nil {
-				r.banRequests.AddRequest(validator, r.now)
+				r.bans.requests.AddRequest(validator, r.now)
 			}
 		}
 	}
-	for ; r.scannedHeight < height; r.scannedHeight++ {
-		record, err := store.ReadRecord(r.scannedHeight + 1)
+	for ; r.bans.scannedHeight < height; r.bans.scannedHeight++ {
+		record, err := store.ReadRecord(r.bans.scannedHeight + 1)
 		if errors.Is(err, blockstore.ErrPruned) {
 			continue
 		} else if err != nil {
-			r.recordFailure(fmt.Errorf("read block %d: %w", r.scannedHeight+1, err))
+			r.recordFailure(fmt.Errorf("read block %d: %w", r.bans.scannedHeight+1, err))
 			return
 		}
 		for _, evidence := range record.Block.Evidence {
@@ -109,11 +109,11 @@ func decodeBanMessage(network *chain.Network, encoded []byte) (chain.ValidatorIn
 }
 
 func (r *Replica) sendBanRequests() {
-	if r.banRequests.CountRequests() == 0 {
+	if r.bans.requests.CountRequests() == 0 {
 		return
 	}
-	r.banRequests.RemoveRequests(func(validator chain.ValidatorIndex) bool { return r.findEvidence(validator) != nil })
-	due, deadline := r.banRequests.TakeDueRequests(r.now, nil)
+	r.bans.requests.RemoveRequests(func(validator chain.ValidatorIndex) bool { return r.findEvidence(validator) != nil })
+	due, deadline := r.bans.requests.TakeDueRequests(r.now, nil)
 	r.deadline = min(r.deadline, deadline)
 	for _, request := range due {
 		r.config.Transport.Send(request.Peer, transport.LaneLive, encodeBanMessage(kindBanRequest, request.Key))
@@ -133,13 +133,13 @@ func (r *Replica) handleBanMessage(peer transport.PeerID, encoded []byte) {
 			}
 			return response, 0
 		})
-	case !r.banRequests.IsAwaited(validator, peer):
+	case !r.bans.requests.IsAwaited(validator, peer):
 	case evidence == nil:
-		r.banRequests.RecordResponse(r.now, validator, peer, requester.OutcomeEmpty)
+		r.bans.requests.RecordResponse(r.now, validator, peer, requester.OutcomeEmpty)
 	default:
 		err = evidence.Verify(r.config.Network, r.config.Verifier)
 		if err == nil {
-			r.banRequests.RecordResponse(r.now, validator, peer, requester.OutcomeComplete)
+			r.bans.requests.RecordResponse(r.now, validator, peer, requester.OutcomeComplete)
 			r.logEvidence(evidence)
 		}
 	}

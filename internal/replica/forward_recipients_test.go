@@ -75,7 +75,7 @@ func TestObserverForwardsToItsOnlyValidatorWithAQuorum(t *testing.T) {
 			t.Fatal("the entry is not repeated while all validators lack a quorum")
 		}
 	}
-	currentPeer := (observer.replica.preferredPeer + 1) % 4
+	currentPeer := (observer.replica.forwards.preferredPeer + 1) % 4
 	observer.isInService[currentPeer] = true
 	for observer.replica.catchUp.IsPeerOutOfService(transport.PeerID(currentPeer)) {
 		observer.forwardedBytes = [4]int{}

@@ -49,7 +49,7 @@ const (
 //  3. sends an entry again, and changes the preferred validator, if it stays unexecuted;
 //  4. avoids the validators that are catching up or lack a quorum, while it has another.
 type forwardState struct {
-	forwardAt time.Duration
+	nextAt time.Duration
 	// preferredPeer has been the first recipient since preferredAt.
 	preferredPeer  chain.ValidatorIndex
 	preferredAt    time.Duration
@@ -92,15 +92,15 @@ func (r *Replica) forwardPending() {
 	case !r.config.Application.HasPending():
 		r.forgetEntries(func(*sentEntry) bool { return true })
 		return
-	case r.now < r.forwardAt:
+	case r.now < r.forwards.nextAt:
 	case !r.isFollower():
-		r.forwardAt = r.now + followerForwardInterval
+		r.forwards.nextAt = r.now + followerForwardInterval
 		r.forwardToValidator()
 	default:
-		r.forwardAt = r.now + observerForwardInterval
+		r.forwards.nextAt = r.now + observerForwardInterval
 		r.forwardDueEntries()
 	}
-	r.hasReached(r.forwardAt)
+	r.hasReached(r.forwards.nextAt)
 }
 
 // listRecipients returns the connected validators in a random order.
@@ -120,37 +120,37 @@ func (r *Replica) forwardToValidator() {
 	hasSpace := func(peer chain.ValidatorIndex) bool {
 		return r.config.Transport.GetUnsentBytes(transport.PeerID(peer)) < maxUnacknowledgedBytes
 	}
-	if r.now < r.preferredAt+receiptTimeout && !hasSpace(r.preferredPeer) {
+	if r.now < r.forwards.preferredAt+receiptTimeout && !hasSpace(r.forwards.preferredPeer) {
 		return
 	}
 	peers := r.listRecipients()
 	if index := slices.IndexFunc(peers, hasSpace); index >= 0 {
 		if entries := r.config.Application.CollectForward(nil); entries != nil {
 			r.sendMessage(peers[index], r.era, &wire.Forward{Entries: entries})
-			r.preferredPeer, r.preferredAt = peers[index], r.now
+			r.forwards.preferredPeer, r.forwards.preferredAt = peers[index], r.now
 		}
 	}
 }
 
 func (r *Replica) forwardDueEntries() {
-	if r.recentForwards == nil {
-		r.recentForwards, r.slowUntil = map[chain.ValidatorIndex]decayingByteCount{}, map[chain.ValidatorIndex]time.Duration{}
+	if r.forwards.recentForwards == nil {
+		r.forwards.recentForwards, r.forwards.slowUntil = map[chain.ValidatorIndex]decayingByteCount{}, map[chain.ValidatorIndex]time.Duration{}
 	}
-	r.unacknowledged = slices.DeleteFunc(r.unacknowledged, r.hasBatchExpired)
+	r.forwards.unacknowledged = slices.DeleteFunc(r.forwards.unacknowledged, r.hasBatchExpired)
 	peers := r.listRecipients()
 	if len(peers) == 0 {
 		return
 	}
 	peers = r.excludePeersOutOfService(peers)
-	index := slices.Index(peers, r.preferredPeer)
-	mustChange := r.markOverdueEntries() && r.now >= r.preferredAt+minRepeatDelay
-	if index < 0 || r.preferredAt == 0 {
-		index, r.preferredAt = 0, r.now
+	index := slices.Index(peers, r.forwards.preferredPeer)
+	mustChange := r.markOverdueEntries() && r.now >= r.forwards.preferredAt+minRepeatDelay
+	if index < 0 || r.forwards.preferredAt == 0 {
+		index, r.forwards.preferredAt = 0, r.now
 	} else if mustChange {
-		index, r.preferredAt = (index+1)%len(peers), r.now
+		index, r.forwards.preferredAt = (index+1)%len(peers), r.now
 	}
 	peers[0], peers[index] = peers[index], peers[0]
-	r.preferredPeer = peers[0]
+	r.forwards.preferredPeer = peers[0]
 	for _, peer := range peers {
 		if isComplete := r.sendDueEntries(peer); isComplete {
 			return
@@ -170,8 +170,8 @@ func (r *Replica) excludePeersOutOfService(peers []chain.ValidatorIndex) []chain
 	if len(usablePeers) == 0 || len(usablePeers) == len(peers) {
 		return peers
 	}
-	if !slices.Contains(usablePeers, r.preferredPeer) {
-		for _, sent := range r.sentEntries {
+	if !slices.Contains(usablePeers, r.forwards.preferredPeer) {
+		for _, sent := range r.forwards.sentEntries {
 			sent.isDue = true
 		}
 	}
@@ -180,12 +180,12 @@ func (r *Replica) excludePeersOutOfService(peers []chain.ValidatorIndex) []chain
 
 // markOverdueEntries forgets the entries that have left the pool, and reports whether any other has reached its repeatAt.
 func (r *Replica) markOverdueEntries() (hasOverdue bool) {
-	if len(r.sentEntries) == 0 {
-		r.sentEntries = map[chain.Hash]*sentEntry{}
+	if len(r.forwards.sentEntries) == 0 {
+		r.forwards.sentEntries = map[chain.Hash]*sentEntry{}
 		return false
 	}
 	r.config.Application.CollectSelected(0, func(id chain.Hash) bool {
-		if sent := r.sentEntries[id]; sent != nil {
+		if sent := r.forwards.sentEntries[id]; sent != nil {
 			sent.seenAt = r.now
 			if r.now >= sent.repeatAt {
 				sent.isDue, hasOverdue = true, true
@@ -200,14 +200,14 @@ func (r *Replica) markOverdueEntries() (hasOverdue bool) {
 // forgetEntries removes the entries that have left the pool, and updates meanWait.
 func (r *Replica) forgetEntries(hasLeft func(*sentEntry) bool) {
 	var count, totalWait time.Duration
-	for id, sent := range r.sentEntries {
+	for id, sent := range r.forwards.sentEntries {
 		if hasLeft(sent) {
 			count, totalWait = count+1, totalWait+min(r.now-sent.firstSentAt, maxRepeatDelay)
-			delete(r.sentEntries, id)
+			delete(r.forwards.sentEntries, id)
 		}
 	}
 	if count != 0 {
-		r.meanWait += (totalWait/count - r.meanWait) / 8
+		r.forwards.meanWait += (totalWait/count - r.forwards.meanWait) / 8
 	}
 }
 
@@ -222,7 +222,7 @@ func (r *Replica) hasBatchExpired(batch sentBatch) bool {
 // computeBatchLimit returns the maximum size of the next batch to peer, or 0 if its connection has too little space.
 func (r *Replica) computeBatchLimit(peer chain.ValidatorIndex) int {
 	var unacknowledgedBytes, recentBytes int
-	for _, batch := range r.unacknowledged {
+	for _, batch := range r.forwards.unacknowledged {
 		if batch.peer == peer {
 			unacknowledgedBytes += batch.size
 			if batch.ids == nil || r.now < batch.expiresAt-receiptTimeout+backlogWindow {
@@ -233,11 +233,11 @@ func (r *Replica) computeBatchLimit(peer chain.ValidatorIndex) int {
 	// A backlog of other messages alone does not stop the batches.
 	unsentBytes := min(unacknowledgedBytes, r.config.Transport.GetUnsentBytes(transport.PeerID(peer)))
 	if unsentBytes > recentBytes+minBacklogBytes {
-		r.slowUntil[peer] = r.now + slowLinkDuration
+		r.forwards.slowUntil[peer] = r.now + slowLinkDuration
 	}
 	windowSpace, backlogSpace := maxUnacknowledgedBytes-unacknowledgedBytes, maxUnacknowledgedBytes
-	if r.now < r.slowUntil[peer] {
-		transmittedBytes := max(r.recentForwards[peer].getByteCount(r.now)-unsentBytes, 0)
+	if r.now < r.forwards.slowUntil[peer] {
+		transmittedBytes := max(r.forwards.recentForwards[peer].getByteCount(r.now)-unsentBytes, 0)
 		backlogSpace = minBacklogBytes + transmittedBytes - unsentBytes
 	}
 	if windowSpace < maxUnacknowledgedBytes/4 || backlogSpace < minBacklogBytes/2 {
@@ -253,17 +253,17 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 		return false
 	}
 	entries, ids := r.config.Application.CollectSelected(maxBytes, func(id chain.Hash) bool {
-		sent := r.sentEntries[id]
+		sent := r.forwards.sentEntries[id]
 		return sent == nil || sent.isDue
 	})
 	if len(ids) == 0 {
 		return true
 	}
 	for _, id := range ids {
-		sent := r.sentEntries[id]
+		sent := r.forwards.sentEntries[id]
 		if sent == nil {
-			sent = &sentEntry{firstSentAt: r.now, repeatDelay: r.meanWait}
-			r.sentEntries[id] = sent
+			sent = &sentEntry{firstSentAt: r.now, repeatDelay: r.forwards.meanWait}
+			r.forwards.sentEntries[id] = sent
 		}
 		// A refusal does not postpone the change of the validator.
 		if sent.isDue = false; r.now >= sent.repeatAt {
@@ -276,8 +276,8 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 	} else {
 		r.sendMessage(peer, r.era, &wire.Forward{Entries: entries})
 	}
-	r.unacknowledged = append(r.unacknowledged, sentBatch{peer, len(entries), r.now + receiptTimeout, ids})
-	r.recentForwards[peer] = decayingByteCount{r.recentForwards[peer].getByteCount(r.now) + len(entries), r.now}
+	r.forwards.unacknowledged = append(r.forwards.unacknowledged, sentBatch{peer, len(entries), r.now + receiptTimeout, ids})
+	r.forwards.recentForwards[peer] = decayingByteCount{r.forwards.recentForwards[peer].getByteCount(r.now) + len(entries), r.now}
 	return len(entries) < maxBytes/2
 }
 
@@ -323,7 +323,7 @@ func (r *Replica) handleForwardReceipt(peer transport.PeerID, encoded []byte) {
 	reader := codec.NewReader(encoded[1:])
 	size := int(reader.ReadUint32())
 	bitmap, err := reader.ReadBytes(reader.Len()), reader.Finish()
-	index := slices.IndexFunc(r.unacknowledged, func(batch sentBatch) bool {
+	index := slices.IndexFunc(r.forwards.unacknowledged, func(batch sentBatch) bool {
 		return transport.PeerID(batch.peer) == peer && batch.size == size && batch.ids != nil
 	})
 	switch {
@@ -331,15 +331,15 @@ func (r *Replica) handleForwardReceipt(peer transport.PeerID, encoded []byte) {
 		r.penalizePeer(peer, fmt.Errorf("receipt of a forward: %w", err))
 	case index < 0:
 	case len(bitmap) != 0:
-		batch := &r.unacknowledged[index]
+		batch := &r.forwards.unacknowledged[index]
 		for position, id := range batch.ids[:min(len(batch.ids), 8*len(bitmap))] {
-			if sent := r.sentEntries[id]; sent != nil && bitmap[position/8]&(1<<(position%8)) != 0 {
+			if sent := r.forwards.sentEntries[id]; sent != nil && bitmap[position/8]&(1<<(position%8)) != 0 {
 				sent.isDue = true
 			}
 		}
 		*batch = sentBatch{peer: batch.peer, size: maxUnacknowledgedBytes, expiresAt: r.now + refusalDelay}
 	default:
-		r.unacknowledged = slices.Delete(r.unacknowledged, index, index+1)
+		r.forwards.unacknowledged = slices.Delete(r.forwards.unacknowledged, index, index+1)
 	}
 }
 

@@ -14,7 +14,7 @@ type readGuard struct {
 	tracker      *freshness.Tracker
 	readIndex    *freshness.ReadIndex
 	citationRead citationRead
-	isInService atomic.Bool
+	isInService  atomic.Bool
 }
 
 func (r *Replica) initializeFreshness(self transport.PeerID) {

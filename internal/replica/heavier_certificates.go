@@ -28,24 +28,24 @@ const (
 // Catch-up delivers the first certificate of each block, which often has a bare quorum. Validators
 // add the late signers afterwards, so a node without a DAG requests those heavier certificates.
 type heavierCertificateState struct {
-	certificateRequestAt time.Duration
-	// certificatePeer got the last request. Each connected validator has its turn.
-	certificatePeer chain.ValidatorIndex
-	// awaitedCertificatePeers holds the peers that may send one response.
-	awaitedCertificatePeers map[transport.PeerID]bool
-	// heavierCertificate is verified and waits for its block to become final. It may be nil.
-	heavierCertificate *chain.Certificate
+	requestAt time.Duration
+	// peer got the last request. Each connected validator has its turn.
+	peer chain.ValidatorIndex
+	// awaitedPeers holds the peers that may send one response.
+	awaitedPeers map[transport.PeerID]bool
+	// received is verified and waits for its block to become final. It may be nil.
+	received *chain.Certificate
 	// unusableHeights are proved by received certificates whose blocks were not stored.
 	unusableHeights chain.FinalHeights
 	// returnHeight is the final height after catch-up number handledCatchUpCount.
-	handledCatchUpCount       uint64
-	returnHeight              chain.Height
-	missedCertificateDeadline time.Duration
+	handledCatchUpCount uint64
+	returnHeight        chain.Height
+	deadline            time.Duration
 }
 
 // computeCertifiedHeights returns the heights that the logged certificates prove.
 func (r *Replica) computeCertifiedHeights() (heights chain.FinalHeights) {
-	for _, proof := range r.loggedProofs {
+	for _, proof := range r.proofs.logged {
 		if proof.record[0] == recordCertificate {
 			heights.RaiseHeight(proof.height, proof.threshold)
 		}
@@ -67,12 +67,12 @@ func (r *Replica) fetchMissedCertificates() {
 	if r.log == nil || r.isBehind() {
 		return
 	}
-	if r.handledCatchUpCount != r.counters.CatchUps {
-		r.handledCatchUpCount = r.counters.CatchUps
-		r.returnHeight, r.missedCertificateDeadline = r.getDurableHeight(1), r.now+missedCertificateTimeout
+	if r.heavierCertificates.handledCatchUpCount != r.counters.CatchUps {
+		r.heavierCertificates.handledCatchUpCount = r.counters.CatchUps
+		r.heavierCertificates.returnHeight, r.heavierCertificates.deadline = r.getDurableHeight(1), r.now+missedCertificateTimeout
 	}
-	if r.now < r.missedCertificateDeadline && r.getDurableHeight(chain.MaxThreshold) < r.returnHeight {
-		r.fetchCertificatesUpTo(r.returnHeight, observerCertificateInterval)
+	if r.now < r.heavierCertificates.deadline && r.getDurableHeight(chain.MaxThreshold) < r.heavierCertificates.returnHeight {
+		r.fetchCertificatesUpTo(r.heavierCertificates.returnHeight, observerCertificateInterval)
 	}
 }
 
@@ -84,33 +84,33 @@ func (r *Replica) fetchCertificatesUpTo(maxHeight chain.Height, interval time.Du
 	for threshold, height := range heights {
 		heights[threshold] = min(height, maxHeight)
 	}
-	r.certificateRequestAt = min(r.certificateRequestAt, r.now+interval)
+	r.heavierCertificates.requestAt = min(r.heavierCertificates.requestAt, r.now+interval)
 	r.requestHeavierCertificate(&heights, interval)
 }
 
 // requestHeavierCertificate asks the next peer for a certificate that raises heights, at most once per interval.
 func (r *Replica) requestHeavierCertificate(heights *chain.FinalHeights, interval time.Duration) {
-	if r.heavierCertificate != nil || !r.hasReached(r.certificateRequestAt) {
+	if r.heavierCertificates.received != nil || !r.hasReached(r.heavierCertificates.requestAt) {
 		return
 	}
-	r.certificateRequestAt = r.now + interval
-	r.deadline = min(r.deadline, r.certificateRequestAt)
+	r.heavierCertificates.requestAt = r.now + interval
+	r.deadline = min(r.deadline, r.heavierCertificates.requestAt)
 	request := []byte{kindCertificateRequest}
 	for threshold, height := range heights {
 		// Otherwise every peer would respond with that certificate again.
-		if unusableHeight := r.unusableHeights[threshold]; unusableHeight > height && !r.isHeightStored(unusableHeight) {
+		if unusableHeight := r.heavierCertificates.unusableHeights[threshold]; unusableHeight > height && !r.isHeightStored(unusableHeight) {
 			height = unusableHeight
 		}
 		request = binary.AppendUvarint(request, uint64(height))
 	}
 	for range r.validators.Len() {
-		r.certificatePeer = (r.certificatePeer + 1) % chain.ValidatorIndex(r.validators.Len())
-		if r.isReachable(r.certificatePeer) && (!r.isValidator || r.certificatePeer != r.self) {
-			if r.awaitedCertificatePeers == nil {
-				r.awaitedCertificatePeers = map[transport.PeerID]bool{}
+		r.heavierCertificates.peer = (r.heavierCertificates.peer + 1) % chain.ValidatorIndex(r.validators.Len())
+		if r.isReachable(r.heavierCertificates.peer) && (!r.isValidator || r.heavierCertificates.peer != r.self) {
+			if r.heavierCertificates.awaitedPeers == nil {
+				r.heavierCertificates.awaitedPeers = map[transport.PeerID]bool{}
 			}
-			r.awaitedCertificatePeers[transport.PeerID(r.certificatePeer)] = true
-			r.sendEncoded(r.certificatePeer, request)
+			r.heavierCertificates.awaitedPeers[transport.PeerID(r.heavierCertificates.peer)] = true
+			r.sendEncoded(r.heavierCertificates.peer, request)
 			return
 		}
 	}
@@ -122,17 +122,17 @@ func (r *Replica) isHeightStored(height chain.Height) bool {
 }
 
 func (r *Replica) adoptHeavierCertificate() {
-	certificate := r.heavierCertificate
+	certificate := r.heavierCertificates.received
 	if r.err != nil || certificate == nil || certificate.Commit.Height > r.getDurableHeight(1) {
 		return
 	}
-	r.heavierCertificate = nil
+	r.heavierCertificates.received = nil
 	// The peer chooses the height, and an old one can take many reads.
 	if certificate.Commit.Height <= r.computeCertifiedHeights()[certificate.GetThreshold(r.validators)] {
 		return
 	}
 	if !r.isHeightStored(certificate.Commit.Height) {
-		r.unusableHeights.RaiseHeight(certificate.Commit.Height, certificate.GetThreshold(r.validators))
+		r.heavierCertificates.unusableHeights.RaiseHeight(certificate.Commit.Height, certificate.GetThreshold(r.validators))
 	}
 	if commit, err := r.config.Store.ReadCommit(certificate.Commit.Height); err == nil && commit == certificate.Commit {
 		r.raiseCertified(certificate)
@@ -156,10 +156,10 @@ func decodeCertificateMessage(network *chain.Network, encoded []byte) (heights c
 
 func (r *Replica) handleCertificateMessage(peer transport.PeerID, encoded []byte) {
 	if encoded[0] == kindCertificateResponse {
-		if !r.awaitedCertificatePeers[peer] {
+		if !r.heavierCertificates.awaitedPeers[peer] {
 			return
 		}
-		delete(r.awaitedCertificatePeers, peer)
+		delete(r.heavierCertificates.awaitedPeers, peer)
 	}
 	heights, certificate, err := decodeCertificateMessage(r.config.Network, encoded)
 	switch {
@@ -171,9 +171,9 @@ func (r *Replica) handleCertificateMessage(peer transport.PeerID, encoded []byte
 				return r.buildCertificateResponse(&heights), len(encoded)
 			})
 		}
-	case r.heavierCertificate == nil:
+	case r.heavierCertificates.received == nil:
 		if _, err = certificate.Verify(r.config.Network, r.config.Verifier); err == nil {
-			r.heavierCertificate = certificate
+			r.heavierCertificates.received = certificate
 		}
 	}
 	if err != nil {
@@ -185,7 +185,7 @@ func (r *Replica) handleCertificateMessage(peer transport.PeerID, encoded []byte
 func (r *Replica) buildCertificateResponse(heights *chain.FinalHeights) []byte {
 	var selected []byte
 	var highestGain chain.Height
-	for _, proof := range r.loggedProofs {
+	for _, proof := range r.proofs.logged {
 		held := heights[min(proof.threshold, chain.MaxThreshold)]
 		if proof.record[0] == recordCertificate && held < heights[1] && proof.height > held && proof.height-held > highestGain {
 			selected, highestGain = proof.record, proof.height-held

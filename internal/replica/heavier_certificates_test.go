@@ -22,7 +22,7 @@ func TestObserverTakesOnlyRequestedAndValidCertificatesOfItsOwnBlocks(t *testing
 	}
 	deliverCertificate := func(certificate *chain.Certificate) {
 		response := certificate.Append([]byte{kindCertificateResponse})
-		testutil.RequireNoError(t, observer.HandleMessage(observer.now, transport.PeerID(observer.certificatePeer), response))
+		testutil.RequireNoError(t, observer.HandleMessage(observer.now, transport.PeerID(observer.heavierCertificates.peer), response))
 		advanceObserver()
 	}
 	valid := testkit.NewCertificate(blocks.Network, 0, blocks.Records[3].Commit, 4)

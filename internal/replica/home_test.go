@@ -127,8 +127,8 @@ func TestProofOfARollbackDurablyEndsTheLease(t *testing.T) {
 			f := newStartupFixture(t, true)
 			f.advanceTime(0)
 			formerID := f.GetLeaseStatus().HomeID
-			if proveRollback(f); f.signing.MaySign() || f.state == StateHalted || f.getHost().identity.HomeID == formerID {
-				t.Errorf("%+v in state %s, expected a standby with a new identity", f.GetLeaseStatus(), f.state)
+			if proveRollback(f); f.signing.MaySign() || f.reports.state == StateHalted || f.getHost().identity.HomeID == formerID {
+				t.Errorf("%+v in state %s, expected a standby with a new identity", f.GetLeaseStatus(), f.reports.state)
 			}
 			f.requireNoSignature(formerID)
 			if err := ConfirmMove(f.config.FS, signingDirectory); !errors.Is(err, ErrLogLacksUnits) {
@@ -143,8 +143,8 @@ func TestSignerHaltsOnAUnitThatItHasNotSigned(t *testing.T) {
 	formerID := f.GetLeaseStatus().HomeID
 	f.deliverResponses(f.signOwnHeader(fixtureEra), 1)
 	f.startEra(blockstoretest.NewChain(t, 4, 30, 1).BuildCheckpoint(30), false)
-	if f.advanceTime(time.Minute); f.state != StateHalted || f.GetLeaseStatus().Role != signing.StateDuplicate || f.getSigner() != nil {
-		t.Errorf("state is %s with %+v, expected halted and duplicate", f.state, f.GetLeaseStatus())
+	if f.advanceTime(time.Minute); f.reports.state != StateHalted || f.GetLeaseStatus().Role != signing.StateDuplicate || f.getSigner() != nil {
+		t.Errorf("state is %s with %+v, expected halted and duplicate", f.reports.state, f.GetLeaseStatus())
 	}
 	if restarted := f.restartProcess(); restarted.OwnsLease() || restarted.GetLeaseStatus().HomeID == formerID {
 		t.Errorf("%+v after a restart, expected a standby with another home id", restarted.GetLeaseStatus())
@@ -187,6 +187,6 @@ func TestRetiredHomeNeitherResumesNorRequests(t *testing.T) {
 	f := newStartupFixture(t, true)
 	f.config.IsRetired = true
 	if f.completeStartup(); f.signing.MaySign() || f.getHost().sent[wire.KindLeaseRequest] != nil {
-		t.Errorf("%+v in state %s, expected no signature and no request", f.GetLeaseStatus(), f.state)
+		t.Errorf("%+v in state %s, expected no signature and no request", f.GetLeaseStatus(), f.reports.state)
 	}
 }

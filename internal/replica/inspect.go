@@ -34,8 +34,8 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 	case r.isBanned():
 		return StateHalted, "banned: this validator's key signed two units with one sequence, and each peer that has both refuses it for good; " +
 			"if other nodes list no evidence, only this home is affected: stop it and keep the other process with this key"
-	case r.haltReason != "":
-		return StateHalted, r.haltReason
+	case r.reports.haltReason != "":
+		return StateHalted, r.reports.haltReason
 	case r.config.IsRetired && r.isStarted() && !r.catchUp.IsActive():
 		return StateHalted, "retired: this home was exported for a new genesis, so it signs nothing more"
 	case r.standby.isActive:
@@ -45,24 +45,24 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 	case !r.isStarted():
 		reason := fmt.Sprintf("weight %d of %d has responded to the start-up query, and more than two-thirds must",
 			r.sumRespondedWeight(), r.validators.TotalWeight)
-		if r.startup.phase == awaitingQuorum && !r.hasLostData && r.hasReached(r.startedAt+noQuorumDelay) {
+		if r.startup.phase == awaitingQuorum && !r.barrier.hasLostData && r.hasReached(r.startedAt+noQuorumDelay) {
 			return StateNoQuorum, reason
 		}
 		return StateCatchingUp, reason
-	case r.isReadBarrierUnknown() && !r.hasLostData && r.hasReached(r.startedAt+signing.StallTimeout):
+	case r.isReadBarrierUnknown() && !r.barrier.hasLostData && r.hasReached(r.startedAt+signing.StallTimeout):
 		return StateNoQuorum, "validators that have lost no data are no quorum among those that have responded to the start-up query"
 	case r.isBehind():
 		return StateCatchingUp, "fetching the units and payloads of the current era"
 	}
 	since, isStalled := r.core.GetStallTime()
-	if r.hasJoinedStall || (isStalled && r.hasReached(since+noQuorumDelay)) {
+	if r.participation.hasJoinedStall || (isStalled && r.hasReached(since+noQuorumDelay)) {
 		return StateNoQuorum, fmt.Sprintf("no quorum of validators has reached round %d", r.core.GetRound())
 	}
 	// After a stall, only a final block ends the state. Otherwise the finality timeout could expire just after it has ended.
 	// A long idle round could delay that block, and the state refuses the entries that would end the round.
-	isStallUnresolved := r.state == StateNoQuorum && r.now >= r.finalizedAt+noQuorumDelay && r.config.Timing.IdleRound <= maxTypicalRound
-	if isStallUnresolved || (r.hasReached(r.finalizedAt+minFinalityTimeout) && r.hasReached(r.finalizedAt+r.getFinalityTimeout())) {
-		return StateNoQuorum, fmt.Sprintf("no block has become final after height %d", r.lastFinalHeight)
+	isStallUnresolved := r.reports.state == StateNoQuorum && r.now >= r.participation.finalizedAt+noQuorumDelay && r.config.Timing.IdleRound <= maxTypicalRound
+	if isStallUnresolved || (r.hasReached(r.participation.finalizedAt+minFinalityTimeout) && r.hasReached(r.participation.finalizedAt+r.getFinalityTimeout())) {
+		return StateNoQuorum, fmt.Sprintf("no block has become final after height %d", r.participation.lastFinalHeight)
 	}
 	return StateVoting, ""
 }
@@ -70,12 +70,12 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 // GetStatus returns a summary as of the last Advance.
 func (r *Replica) GetStatus() Status {
 	status := Status{
-		State: r.state, Reason: r.reason, Era: max(r.era, r.getStoreEra()),
+		State: r.reports.state, Reason: r.reports.reason, Era: max(r.era, r.getStoreEra()),
 		Lease: r.GetLeaseStatus(), IsCatchUpActive: r.catchUp.IsActive(), CatchUp: r.catchUp.GetProgress(), Counters: r.counters,
 	}
 	// Unlike the listener, the status gives the durable height during the start-up too.
-	status.FinalizedHeight = max(r.reportedHeights[r.config.Threshold], r.getDurableHeight(r.config.Threshold))
-	if r.state == "" {
+	status.FinalizedHeight = max(r.reports.heights[r.config.Threshold], r.getDurableHeight(r.config.Threshold))
+	if r.reports.state == "" {
 		status.State = StateCatchingUp
 	}
 	status.LogBytes = r.GetLogBytes()

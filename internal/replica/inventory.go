@@ -40,9 +40,9 @@ type inventory struct {
 }
 
 type inventoryState struct {
-	// inventories holds each peer's latest response, or nil.
-	inventories        []*inventory
-	inventoryRequestAt time.Duration
+	// responses holds each peer's latest response, or nil.
+	responses []*inventory
+	requestAt time.Duration
 	// arrivalCount counts the accepted units and the early proposals. It last changed at lastArrivalAt.
 	arrivalCount  uint64
 	lastArrivalAt time.Duration
@@ -79,7 +79,7 @@ func (r *Replica) handleInventoryMessage(peer chain.ValidatorIndex, encoded []by
 			})
 		}
 	} else if received := readInventory(reader, r.validators.Len()); reader.Finish() == nil && received.nonce == r.startup.nonce {
-		r.inventories[peer] = received
+		r.inventories.responses[peer] = received
 		r.notePeerEra(peer, received.era)
 	}
 	if err := reader.Finish(); err != nil {
@@ -100,21 +100,21 @@ func (r *Replica) buildInventory(requester chain.ValidatorIndex, nonce uint64) *
 	}
 	if built.isStalled {
 		r.core.DiscardPendingUnits(requester)
-		r.earlyProposals = slices.DeleteFunc(r.earlyProposals, func(early earlyProposal) bool { return !early.isDelivered })
-		clear(r.futureMessages)
+		r.payloads.earlyProposals = slices.DeleteFunc(r.payloads.earlyProposals, func(early earlyProposal) bool { return !early.isDelivered })
+		clear(r.eraChange.futureMessages)
 	}
 	return built
 }
 
 func (r *Replica) trackArrivals() {
-	if count := r.counters.UnitsAccepted + r.counters.ProposalsHeld + r.counters.Eras; count != r.arrivalCount {
-		r.arrivalCount, r.lastArrivalAt = count, r.now
+	if count := r.counters.UnitsAccepted + r.counters.ProposalsHeld + r.counters.Eras; count != r.inventories.arrivalCount {
+		r.inventories.arrivalCount, r.inventories.lastArrivalAt = count, r.now
 	}
 }
 
 func (r *Replica) isDAGStalled() bool {
 	r.trackArrivals()
-	return r.hasReached(r.lastArrivalAt + noQuorumDelay)
+	return r.hasReached(r.inventories.lastArrivalAt + noQuorumDelay)
 }
 
 func (r *Replica) encodeInventoryRequest() []byte {
@@ -123,11 +123,11 @@ func (r *Replica) encodeInventoryRequest() []byte {
 
 // requestInventories sends a request to each connected peer if that is due, and reports whether it was.
 func (r *Replica) requestInventories() bool {
-	if !r.hasReached(r.inventoryRequestAt) {
+	if !r.hasReached(r.inventories.requestAt) {
 		return false
 	}
-	r.inventoryRequestAt = r.now + inventoryRequestInterval
-	r.deadline = min(r.deadline, r.inventoryRequestAt)
+	r.inventories.requestAt = r.now + inventoryRequestInterval
+	r.deadline = min(r.deadline, r.inventories.requestAt)
 	request := r.encodeInventoryRequest()
 	for index := range r.validators.Len() {
 		if peer := chain.ValidatorIndex(index); peer != r.self && r.isConnected(peer) {

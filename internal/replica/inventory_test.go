@@ -16,7 +16,7 @@ func FuzzInventoryMessage(f *testing.F) {
 		}
 		testutil.RequireNoError(t, fixture.HandleMessage(0, 1, append([]byte{kind}, body...)))
 		fixture.advanceTime(noQuorumDelay)
-		if stated := fixture.inventories[1]; stated != nil {
+		if stated := fixture.inventories.responses[1]; stated != nil {
 			fixture.lacksAnyUnit(stated)
 		}
 	})

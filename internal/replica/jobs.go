@@ -44,8 +44,8 @@ type deferredEvent struct {
 }
 
 type jobState struct {
-	// job is nil unless the worker is busy.
-	job            *job
+	// running is nil unless the worker is busy.
+	running        *job
 	deferredEvents []deferredEvent
 	deferredBytes  int
 	// hasPostponedTasks is set if the core's last output started a sync instead of its tasks.
@@ -69,37 +69,37 @@ func (r *Replica) runJobInline(stage Stage, work, complete func()) {
 }
 
 func (r *Replica) openJob(stage Stage, complete func()) {
-	if r.job != nil {
-		panic("a job of stage " + stage + " started during one of stage " + r.job.stage)
+	if r.jobs.running != nil {
+		panic("a job of stage " + stage + " started during one of stage " + r.jobs.running.stage)
 	}
-	r.job = &job{stage: stage, begin: r.beginStage(), complete: complete}
+	r.jobs.running = &job{stage: stage, begin: r.beginStage(), complete: complete}
 }
 
 func (r *Replica) completeJob() {
-	completed := r.job
-	r.job = nil
+	completed := r.jobs.running
+	r.jobs.running = nil
 	r.endStage(completed.stage, completed.begin)
 	completed.complete()
 }
 
 // deferEvent queues an event and returns true, unless it can be handled now.
 func (r *Replica) deferEvent(event deferredEvent) bool {
-	if r.job == nil && len(r.deferredEvents) == 0 {
+	if r.jobs.running == nil && len(r.jobs.deferredEvents) == 0 {
 		return false
 	}
 	// A shard counts too, because the decoded broadcast waits in the inbox.
-	r.deferredBytes += len(event.encoded)
+	r.jobs.deferredBytes += len(event.encoded)
 	if len(event.encoded) != 0 && event.encoded[0] == wire.KindShard {
 		return false
 	}
-	r.deferredEvents = append(r.deferredEvents, event)
+	r.jobs.deferredEvents = append(r.jobs.deferredEvents, event)
 	r.counters.EventsDeferred++
 	return true
 }
 
 func (r *Replica) handleDeferredEvents() {
-	events := r.deferredEvents
-	r.deferredEvents, r.deferredBytes = nil, 0
+	events := r.jobs.deferredEvents
+	r.jobs.deferredEvents, r.jobs.deferredBytes = nil, 0
 	for _, event := range events {
 		if event.encoded == nil {
 			r.HandleConnected(r.now, event.peer)
@@ -111,5 +111,5 @@ func (r *Replica) handleDeferredEvents() {
 
 // AcceptsMessages is false while the queue of deferred events is full.
 func (r *Replica) AcceptsMessages() bool {
-	return len(r.deferredEvents) < maxDeferredEvents && r.deferredBytes < maxDeferredBytes
+	return len(r.jobs.deferredEvents) < maxDeferredEvents && r.jobs.deferredBytes < maxDeferredBytes
 }

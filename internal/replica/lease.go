@@ -45,7 +45,7 @@ func (r *Replica) GetLeaseStatus() signing.Status {
 
 // getSigner returns nil unless the process may sign in the era of the log.
 func (r *Replica) getSigner() chain.Signer {
-	if r.signing == nil || r.haltReason != "" {
+	if r.signing == nil || r.reports.haltReason != "" {
 		return nil
 	}
 	return r.signing.GetSigner()
@@ -60,7 +60,7 @@ func (r *Replica) isAbstaining() bool {
 func (r *Replica) isAbleToVote() bool {
 	isCurrent := !r.catchUp.IsActive() || (r.standby.isActive && r.catchUp.IsCaughtUp())
 	return isCurrent && r.isStarted() && r.getProvenEra() == r.era && r.getStoreEra() == r.era &&
-		r.haltReason == "" && !r.isBanned() && !r.needsUpgrade() && !r.config.IsRebuilding && !r.config.IsRetired
+		r.reports.haltReason == "" && !r.isBanned() && !r.needsUpgrade() && !r.config.IsRebuilding && !r.config.IsRetired
 }
 
 // advanceSigning runs the signing state machine and performs its effects. No job may be running.
@@ -92,11 +92,11 @@ func (r *Replica) advanceSigning() {
 }
 
 func (r *Replica) reportRole() {
-	if r.signing.GetState() == r.reportedRole {
+	if r.signing.GetState() == r.reports.role {
 		return
 	}
 	status := r.signing.GetStatus()
-	r.reportedRole = status.Role
+	r.reports.role = status.Role
 	r.config.Logger.Info("changed the signing role", "role", status.Role, "era", status.Era, "reason", status.Reason)
 	if status.Role == signing.StateDuplicate {
 		r.core.Halt(status.Reason)

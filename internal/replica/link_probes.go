@@ -25,10 +25,10 @@ const (
 
 // linkProbeState detects, during a long backoff, the end of a network fault that the DAG does not show.
 type linkProbeState struct {
-	// probedLinks is indexed by validator. It is nil outside a long backoff.
-	probedLinks     []probedLink
-	nextProbedIndex int
-	linkProbeAt     time.Duration
+	// links is indexed by validator. It is nil outside a long backoff.
+	links     []probedLink
+	nextIndex int
+	nextAt    time.Duration
 }
 
 type probedLink struct {
@@ -53,19 +53,19 @@ func (l *probedLink) recordResponse(now, sentAt time.Duration) (hasRecovered boo
 
 func (r *Replica) sendLinkProbes() {
 	if !r.isRunning || !r.core.NeedsLinkProbes() {
-		r.probedLinks = nil
+		r.linkProbes.links = nil
 		return
 	}
-	if !r.hasReached(r.linkProbeAt) {
+	if !r.hasReached(r.linkProbes.nextAt) {
 		return
 	}
-	if r.probedLinks == nil {
-		r.probedLinks, r.nextProbedIndex = make([]probedLink, r.validators.Len()), int(r.self)
+	if r.linkProbes.links == nil {
+		r.linkProbes.links, r.linkProbes.nextIndex = make([]probedLink, r.validators.Len()), int(r.self)
 	}
 	probe := binary.BigEndian.AppendUint64([]byte{kindLinkProbe}, uint64(r.now))
-	for range min(linkProbeCount, len(r.probedLinks)) {
-		peer, link := chain.ValidatorIndex(r.nextProbedIndex), &r.probedLinks[r.nextProbedIndex]
-		r.nextProbedIndex = (r.nextProbedIndex + 1) % len(r.probedLinks)
+	for range min(linkProbeCount, len(r.linkProbes.links)) {
+		peer, link := chain.ValidatorIndex(r.linkProbes.nextIndex), &r.linkProbes.links[r.linkProbes.nextIndex]
+		r.linkProbes.nextIndex = (r.linkProbes.nextIndex + 1) % len(r.linkProbes.links)
 		if !link.isAwaited {
 			link.isAwaited, link.awaitedSince = true, r.now
 		}
@@ -73,8 +73,8 @@ func (r *Replica) sendLinkProbes() {
 			r.sendEncoded(peer, probe)
 		}
 	}
-	r.linkProbeAt = r.now + linkProbeInterval
-	r.hasReached(r.linkProbeAt)
+	r.linkProbes.nextAt = r.now + linkProbeInterval
+	r.hasReached(r.linkProbes.nextAt)
 }
 
 func (r *Replica) handleLinkProbeMessage(peer chain.ValidatorIndex, encoded []byte) {
@@ -87,8 +87,8 @@ func (r *Replica) handleLinkProbeMessage(peer chain.ValidatorIndex, encoded []by
 		if r.chargeWork(peer, 1) {
 			r.sendEncoded(peer, binary.BigEndian.AppendUint64([]byte{kindLinkProbeResponse}, sentAt))
 		}
-	case !r.isRunning || r.probedLinks == nil || sentAt > uint64(r.now):
-	case r.probedLinks[peer].recordResponse(r.now, time.Duration(sentAt)):
+	case !r.isRunning || r.linkProbes.links == nil || sentAt > uint64(r.now):
+	case r.linkProbes.links[peer].recordResponse(r.now, time.Duration(sentAt)):
 		r.core.HandleLinkRecovery(peer)
 	}
 }

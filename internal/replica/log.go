@@ -203,7 +203,7 @@ func (r *Replica) replayLog() (signing.Home, error) {
 	log, err := wal.OpenLog(r.config.FS, r.config.Directory, func(record []byte) error { return r.replayRecord(record, &home) })
 	if errors.Is(err, wal.ErrLogMissing) || errors.Is(err, wal.ErrLogDamaged) {
 		r.logState, r.core = logState{highestHeaders: make([]*chain.Header, r.validators.Len())}, nil
-		r.proofState, r.hasLostHeights = proofState{}, true
+		r.proofs, r.recovery.hasLostHeights = proofState{}, true
 		if r.isValidator {
 			r.config.Logger.Warn("signing state is lost; the validator signs nothing until the chain has granted it a new lease", "cause", err)
 		}

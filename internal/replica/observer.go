@@ -34,19 +34,19 @@ func (r *Replica) recordSigners(certificate *chain.Certificate) {
 	if !r.isFollower() {
 		return
 	}
-	if r.signatures == nil {
-		r.signatures = make([]observedSignature, r.validators.Len())
+	if r.follower.signatures == nil {
+		r.follower.signatures = make([]observedSignature, r.validators.Len())
 	}
 	for _, header := range certificate.Headers {
-		if height := certificate.Commit.Height; height > r.signatures[header.Creator].height {
-			r.signatures[header.Creator] = observedSignature{height, header.Body.Round, r.now}
+		if height := certificate.Commit.Height; height > r.follower.signatures[header.Creator].height {
+			r.follower.signatures[header.Creator] = observedSignature{height, header.Body.Round, r.now}
 		}
 	}
 }
 
 func (r *Replica) advanceObserver() {
 	store := r.config.Store
-	if certificate := store.GetLatestCertificate(); certificate != r.certificate && certificate != nil && certificate.Commit.Height <= store.GetLastCommit().Height {
+	if certificate := store.GetLatestCertificate(); certificate != r.follower.certificate && certificate != nil && certificate.Commit.Height <= store.GetLastCommit().Height {
 		r.followCertificate(certificate)
 	}
 	r.fetchHeavierCertificates(observerCertificateInterval, 1)
@@ -68,10 +68,10 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 	}
 	r.raiseCertified(certificate)
 	// An observer that stays an era behind saves no checkpoint, so the store's era does not change.
-	isRotationDue := certificate.Commit.Height > r.rotationHeight+2*chain.Height(r.config.Network.Parameters.EraRounds)
+	isRotationDue := certificate.Commit.Height > r.follower.rotationHeight+2*chain.Height(r.config.Network.Parameters.EraRounds)
 	// The first certificate of a process records the identity of the log's files.
-	if era := r.getStoreEra(); era != r.era || r.certificate == nil || isRotationDue {
-		r.era, r.rotationHeight = era, certificate.Commit.Height
+	if era := r.getStoreEra(); era != r.era || r.follower.certificate == nil || isRotationDue {
+		r.era, r.follower.rotationHeight = era, certificate.Commit.Height
 		r.rewriteLog()
 	} else {
 		// The store keeps only some certificates, so the log holds the heights and the proof that a restart serves again.
@@ -82,14 +82,14 @@ func (r *Replica) followCertificate(certificate *chain.Certificate) {
 
 func (r *Replica) recordFollowedCertificate(certificate *chain.Certificate) {
 	// A heavier certificate of the same block does not show that the chain grows.
-	if r.certificate == nil || certificate.Commit.Height > r.certificate.Commit.Height {
-		r.certifiedAt = r.now
+	if r.follower.certificate == nil || certificate.Commit.Height > r.follower.certificate.Commit.Height {
+		r.follower.certifiedAt = r.now
 	}
-	r.certificate = certificate
+	r.follower.certificate = certificate
 }
 
 func (r *Replica) evaluateObserverState() (State, string) {
-	client, silentSince := r.catchUp, max(r.certifiedAt, r.startedAt)
+	client, silentSince := r.catchUp, max(r.follower.certifiedAt, r.startedAt)
 	switch isCurrent := client.GetProgress().IsCurrent; {
 	case !isCurrent && !client.IsCaughtUp():
 		return StateCatchingUp, "fetching certified blocks or a snapshot"
@@ -115,9 +115,9 @@ func (r *Replica) describeFromCertificate(views []ValidatorView) {
 		views[evidence.GetValidator()].IsEquivocator = true
 	}
 	// One certificate is pushed as soon as it has a quorum, so it omits live validators.
-	for index, signature := range r.signatures {
+	for index, signature := range r.follower.signatures {
 		if view := &views[index]; signature.height != 0 {
-			view.HasUnit, view.IsActive, view.LastRound = true, signature.seenAt+r.getSilenceLimit() > r.certifiedAt, signature.round
+			view.HasUnit, view.IsActive, view.LastRound = true, signature.seenAt+r.getSilenceLimit() > r.follower.certifiedAt, signature.round
 		}
 	}
 	if certificate := r.config.Store.GetLatestCertificate(); certificate != nil {

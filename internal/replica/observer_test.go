@@ -48,7 +48,7 @@ func TestSecondCertificateOfOneHeightDoesNotExtendReadiness(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	observer.now = 3 * time.Second
 	observer.followCertificate(node.Store.GetLatestCertificate().Clone())
-	if observer.certifiedAt != time.Second {
-		t.Errorf("certifiedAt is %s, expected the 1s at which the height last rose", observer.certifiedAt)
+	if observer.follower.certifiedAt != time.Second {
+		t.Errorf("certifiedAt is %s, expected the 1s at which the height last rose", observer.follower.certifiedAt)
 	}
 }

@@ -51,14 +51,14 @@ type abstentionNotice struct {
 }
 
 func (r *Replica) recordNotice(peer chain.ValidatorIndex, isAbstaining bool) {
-	r.notices[peer] = abstentionNotice{isAbstaining: isAbstaining}
+	r.participation.notices[peer] = abstentionNotice{isAbstaining: isAbstaining}
 	if header := r.findHighestReceivedHeader(peer); isAbstaining && header != nil {
-		r.notices[peer].lastHeader = new(*header)
+		r.participation.notices[peer].lastHeader = new(*header)
 	}
 }
 
 func (r *Replica) isPeerAbstaining(peer chain.ValidatorIndex) bool {
-	notice, header := &r.notices[peer], r.getHighestHeader(peer)
+	notice, header := &r.participation.notices[peer], r.getHighestHeader(peer)
 	return notice.isAbstaining && (header == nil || !isHigherHeader(header, notice.lastHeader))
 }
 
@@ -69,24 +69,24 @@ func (r *Replica) isBehind() bool {
 func (r *Replica) trackProgress() {
 	r.trackArrivals()
 	height, isBehind := r.getDurableHeight(chain.NetworkThreshold), r.isBehind()
-	if height != r.lastFinalHeight || isBehind || r.wasBehind {
-		r.lastFinalHeight, r.finalizedAt, r.roundEnteredAt = height, r.now, r.now
+	if height != r.participation.lastFinalHeight || isBehind || r.participation.wasBehind {
+		r.participation.lastFinalHeight, r.participation.finalizedAt, r.participation.roundEnteredAt = height, r.now, r.now
 	}
-	isNewRound := r.isRunning && r.core.GetRound() != r.lastRound
+	isNewRound := r.isRunning && r.core.GetRound() != r.participation.lastRound
 	if isNewRound {
 		// The first round of an era counts as one.
-		r.residualRoundCount -= max(int(r.core.GetRound())-int(r.lastRound), 1)
-		r.lastRound, r.roundEnteredAt = r.core.GetRound(), r.now
+		r.participation.residualRoundCount -= max(int(r.core.GetRound())-int(r.participation.lastRound), 1)
+		r.participation.lastRound, r.participation.roundEnteredAt = r.core.GetRound(), r.now
 	}
-	isLiveRound := isNewRound && !isBehind && !r.wasBehind && (!r.hasJoinedStall || r.residualRoundCount < 0)
+	isLiveRound := isNewRound && !isBehind && !r.participation.wasBehind && (!r.participation.hasJoinedStall || r.participation.residualRoundCount < 0)
 	switch {
 	case !r.isStarted() || r.catchUp.IsChainGrowing() || isLiveRound:
-		r.quorumSeenAt, r.hasJoinedStall = r.now, false
-	case r.wasBehind && !isBehind:
-		r.hasJoinedStall = r.now >= r.quorumSeenAt+r.getSilenceLimit()
-		r.residualRoundCount = int(r.core.GetHighestRound()) + maxResidualRounds - int(r.lastRound)
+		r.participation.quorumSeenAt, r.participation.hasJoinedStall = r.now, false
+	case r.participation.wasBehind && !isBehind:
+		r.participation.hasJoinedStall = r.now >= r.participation.quorumSeenAt+r.getSilenceLimit()
+		r.participation.residualRoundCount = int(r.core.GetHighestRound()) + maxResidualRounds - int(r.participation.lastRound)
 	}
-	r.wasBehind = isBehind
+	r.participation.wasBehind = isBehind
 }
 
 // getSilenceLimit returns the time without a new certificate after which a node outside the live rounds stops serving.
@@ -106,7 +106,7 @@ func (r *Replica) describeParticipation(now time.Duration, views []ValidatorView
 		highestRound = max(highestRound, views[index].LastRound)
 	}
 	maxAge := chain.Round(signingRounds)
-	if now >= r.roundEnteredAt+max(noQuorumDelay, 2*r.config.Timing.IdleRound) {
+	if now >= r.participation.roundEnteredAt+max(noQuorumDelay, 2*r.config.Timing.IdleRound) {
 		// Each validator that signs has had the time to reach the highest round.
 		maxAge = 0
 	}

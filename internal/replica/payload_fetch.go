@@ -15,7 +15,7 @@ import (
 
 // requestPayload keeps the request for the payload of block open until the next call of runTasks.
 func (r *Replica) requestPayload(block *dag.Block, entry *payloadEntry) {
-	r.missingPayloads = append(r.missingPayloads, block.ID)
+	r.payloads.missing = append(r.payloads.missing, block.ID)
 	r.peers.Payloads.AddRequest(block.ID, entry.requestAt)
 }
 
@@ -23,21 +23,21 @@ func (r *Replica) requestPayload(block *dag.Block, entry *payloadEntry) {
 func (r *Replica) requestPayloads() {
 	payloads := r.peers.Payloads
 	payloads.RemoveRequests(func(id chain.Hash) bool {
-		entry := r.payloads[id]
-		return !r.isRunning || entry == nil || entry.encoded != nil || !slices.Contains(r.missingPayloads, id)
+		entry := r.payloads.entries[id]
+		return !r.isRunning || entry == nil || entry.encoded != nil || !slices.Contains(r.payloads.missing, id)
 	})
 	due, deadline := payloads.TakeDueRequests(r.now, func(id chain.Hash, peer transport.PeerID) requester.Rank {
 		return r.core.RankVoter(r.core.GetDAG().FindBlock(id), chain.ValidatorIndex(peer))
 	})
 	r.deadline = min(r.deadline, deadline)
 	for _, request := range due {
-		message := &wire.PayloadRequest{Height: r.payloads[request.Key].height, BlockID: request.Key}
+		message := &wire.PayloadRequest{Height: r.payloads.entries[request.Key].height, BlockID: request.Key}
 		r.sendMessage(chain.ValidatorIndex(request.Peer), r.era, message)
 	}
 }
 
 func (r *Replica) handlePayloadResponse(peer chain.ValidatorIndex, response *wire.PayloadResponse) {
-	payloads, entry := r.peers.Payloads, r.payloads[response.BlockID]
+	payloads, entry := r.peers.Payloads, r.payloads.entries[response.BlockID]
 	if entry == nil || entry.header == nil || entry.encoded != nil || entry.isInvalid {
 		return
 	}
@@ -90,13 +90,13 @@ func newStoredPayloadBuilder(store *blockstore.Store, era chain.Era, request *wi
 
 // findPayload returns the payload of a block if it is in memory, or nil.
 func (r *Replica) findPayload(blockID chain.Hash) []byte {
-	if entry := r.payloads[blockID]; entry != nil && entry.encoded != nil {
+	if entry := r.payloads.entries[blockID]; entry != nil && entry.encoded != nil {
 		return entry.encoded
 	}
-	for _, recent := range r.recentPayloads {
+	for _, recent := range r.payloads.recent {
 		if recent.blockID == blockID {
 			return recent.encoded
 		}
 	}
-	return r.unstoredPayloads[blockID]
+	return r.payloads.unstored[blockID]
 }

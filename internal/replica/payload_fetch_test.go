@@ -46,11 +46,11 @@ func TestRecentPayloadsAreBounded(t *testing.T) {
 	for size, expectedCount := range map[int]int{1: maxRecentPayloads, maxRecentPayloadBytes / 3: 3} {
 		f := newRelayFixture(t)
 		for index := range 2 * maxRecentPayloads {
-			f.payloads[chain.Hash{byte(index)}] = &payloadEntry{height: chain.Height(index), encoded: make([]byte, size)}
+			f.payloads.entries[chain.Hash{byte(index)}] = &payloadEntry{height: chain.Height(index), encoded: make([]byte, size)}
 			f.releasePayloads(chain.Height(index))
 		}
-		if len(f.recentPayloads) != expectedCount || len(f.findPayload(chain.Hash{2*maxRecentPayloads - 1})) != size {
-			t.Errorf("%d payloads of %d bytes are held, expected the last %d", len(f.recentPayloads), size, expectedCount)
+		if len(f.payloads.recent) != expectedCount || len(f.findPayload(chain.Hash{2*maxRecentPayloads - 1})) != size {
+			t.Errorf("%d payloads of %d bytes are held, expected the last %d", len(f.payloads.recent), size, expectedCount)
 		}
 	}
 }
@@ -58,9 +58,9 @@ func TestRecentPayloadsAreBounded(t *testing.T) {
 func TestOneStepDecodesFewEarlyProposals(t *testing.T) {
 	f := newRelayFixture(t)
 	for range 8 {
-		f.earlyProposals.addProposal(earlyProposal{leader: f.leader, round: 1, encoded: make([]byte, maxDeliveredBundleBytes)})
+		f.payloads.earlyProposals.addProposal(earlyProposal{leader: f.leader, round: 1, encoded: make([]byte, maxDeliveredBundleBytes)})
 	}
-	if f.deliverEarlyProposals(); len(f.inbox) != 1 || !f.isProposalDue(f.earlyProposals[0]) {
+	if f.deliverEarlyProposals(); len(f.inbox) != 1 || !f.isProposalDue(f.payloads.earlyProposals[0]) {
 		t.Errorf("%d proposals were decoded, expected 1 and the next one due", len(f.inbox))
 	}
 }
@@ -73,8 +73,8 @@ func TestCertificateThatProvesNothingNewCausesNoDiskAccess(t *testing.T) {
 	_, err := observer.Advance(observerCertificateInterval)
 	testutil.RequireNoError(t, err)
 	syncCount := observer.counters.LogSyncs
-	observer.heavierCertificate = blocks.BuildCertificate(1)
-	if observer.adoptHeavierCertificate(); observer.heavierCertificate != nil || observer.counters.LogSyncs != syncCount {
+	observer.heavierCertificates.received = blocks.BuildCertificate(1)
+	if observer.adoptHeavierCertificate(); observer.heavierCertificates.received != nil || observer.counters.LogSyncs != syncCount {
 		t.Errorf("%d syncs, expected the certificate to be dropped without any", observer.counters.LogSyncs-syncCount)
 	}
 }

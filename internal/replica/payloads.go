@@ -56,22 +56,24 @@ type recentPayload struct {
 }
 
 type payloadState struct {
-	payloads       map[chain.Hash]*payloadEntry
+	// unstored holds the logged payloads of the executed blocks that the store lacks, until the era ends.
+	unstored       map[chain.Hash][]byte
+	entries        map[chain.Hash]*payloadEntry
 	offers         []payloadOffer
 	earlyProposals earlyProposals
-	// recentPayloads descends by height.
-	recentPayloads []recentPayload
-	// missingPayloads lists the blocks whose payload the last tasks of the core have needed.
-	missingPayloads []chain.Hash
+	// recent descends by height.
+	recent []recentPayload
+	// missing lists the blocks whose payload the last tasks of the core have needed.
+	missing []chain.Hash
 	// built is the payload of this node's proposal in builtRound, until it is logged.
 	built      application.Payload
 	builtRound chain.Round
-	drainState
+	drain      drainState
 }
 
 // releasePayloads drops the payloads up to height, apart from the bytes of the latest.
 func (r *Replica) releasePayloads(height chain.Height) {
-	for id, entry := range r.payloads {
+	for id, entry := range r.payloads.entries {
 		if entry.height > height {
 			continue
 		}
@@ -79,15 +81,15 @@ func (r *Replica) releasePayloads(height chain.Height) {
 			payload.Release()
 		}
 		if len(entry.encoded) != 0 {
-			r.recentPayloads = append(r.recentPayloads, recentPayload{entry.height, id, entry.encoded})
+			r.payloads.recent = append(r.payloads.recent, recentPayload{entry.height, id, entry.encoded})
 		}
-		delete(r.payloads, id)
+		delete(r.payloads.entries, id)
 	}
-	slices.SortFunc(r.recentPayloads, func(a, b recentPayload) int {
+	slices.SortFunc(r.payloads.recent, func(a, b recentPayload) int {
 		return cmp.Or(cmp.Compare(b.height, a.height), bytes.Compare(a.blockID[:], b.blockID[:]))
 	})
 	count, byteCount := 0, 0
-	r.recentPayloads = slices.DeleteFunc(r.recentPayloads, func(recent recentPayload) bool {
+	r.payloads.recent = slices.DeleteFunc(r.payloads.recent, func(recent recentPayload) bool {
 		count, byteCount = count+1, byteCount+len(recent.encoded)
 		return count > maxRecentPayloads || byteCount > maxRecentPayloadBytes
 	})
@@ -108,10 +110,10 @@ func (r *Replica) loadPayload(block *dag.Block) bool {
 
 // acquirePayload returns the entry of block, and fetches its bytes unless they are held or invalid.
 func (r *Replica) acquirePayload(block *dag.Block) *payloadEntry {
-	entry := r.payloads[block.ID]
+	entry := r.payloads.entries[block.ID]
 	if entry == nil {
 		entry = &payloadEntry{height: block.Height}
-		r.payloads[block.ID] = entry
+		r.payloads.entries[block.ID] = entry
 		// The payload of the current round may still be in transit, but a leader gets it with the unit.
 		if block.Header.Round >= r.core.GetRound() && !r.core.IsLeading() {
 			entry.requestAt = r.now + r.estimator.GetEstimate()/2
@@ -121,8 +123,8 @@ func (r *Replica) acquirePayload(block *dag.Block) *payloadEntry {
 		return entry
 	}
 	entry.header = block.Header
-	if built := r.built; built != nil && block.Header.Proposer == r.self && block.Header.MatchesPayload(built.GetBytes()) {
-		r.built = nil
+	if built := r.payloads.built; built != nil && block.Header.Proposer == r.self && block.Header.MatchesPayload(built.GetBytes()) {
+		r.payloads.built = nil
 		r.storePayload(entry, built)
 		return entry
 	}
@@ -134,7 +136,7 @@ func (r *Replica) acquirePayload(block *dag.Block) *payloadEntry {
 		if prefetched == nil {
 			return entry
 		}
-		entry.encoded, r.streamNeededAt = prefetched, r.now
+		entry.encoded, r.subscription.streamNeededAt = prefetched, r.now
 	}
 	return entry
 }
@@ -144,7 +146,7 @@ func (r *Replica) takeOffer(entry *payloadEntry) bool {
 	if entry.header.MatchesPayload(nil) {
 		entry.encoded = []byte{}
 	}
-	r.offers = slices.DeleteFunc(r.offers, func(offer payloadOffer) bool {
+	r.payloads.offers = slices.DeleteFunc(r.payloads.offers, func(offer payloadOffer) bool {
 		if offer.blockID != entry.header.ID {
 			return false
 		}
@@ -154,7 +156,7 @@ func (r *Replica) takeOffer(entry *payloadEntry) bool {
 		return true
 	})
 	if entry.encoded == nil {
-		entry.encoded = r.earlyProposals.findPayload(entry.header)
+		entry.encoded = r.payloads.earlyProposals.findPayload(entry.header)
 	}
 	return entry.encoded != nil
 }
@@ -171,7 +173,7 @@ func (r *Replica) offerPayload(added payloadOffer) {
 		return
 	}
 	oldest, ownCount := 0, 0
-	for index, offer := range slices.Backward(r.offers) {
+	for index, offer := range slices.Backward(r.payloads.offers) {
 		if offer.leader == added.leader {
 			ownCount++
 			if ownCount == maxOffersPerLeader {
@@ -179,15 +181,15 @@ func (r *Replica) offerPayload(added payloadOffer) {
 			}
 		}
 	}
-	if ownCount < maxOffersPerLeader && len(r.offers) == maxOffers {
-		oldest = max(0, slices.IndexFunc(r.offers, func(offer payloadOffer) bool { return !r.isOfferAwaited(offer) }))
+	if ownCount < maxOffersPerLeader && len(r.payloads.offers) == maxOffers {
+		oldest = max(0, slices.IndexFunc(r.payloads.offers, func(offer payloadOffer) bool { return !r.isOfferAwaited(offer) }))
 	}
-	if ownCount == maxOffersPerLeader || len(r.offers) == maxOffers {
-		r.offers = slices.Delete(r.offers, oldest, oldest+1)
+	if ownCount == maxOffersPerLeader || len(r.payloads.offers) == maxOffers {
+		r.payloads.offers = slices.Delete(r.payloads.offers, oldest, oldest+1)
 	}
 	// The payload aliases a message that its sender can pad to any size.
 	added.encoded = slices.Clone(added.encoded)
-	r.offers = append(r.offers, added)
+	r.payloads.offers = append(r.payloads.offers, added)
 }
 
 // payloadCheck is the result of checkPayload.

@@ -18,8 +18,8 @@ func TestPayloadOfferDoesNotRetainItsMessage(t *testing.T) {
 	reference := weak.Make(&message[0])
 	f.offerPayload(payloadOffer{leader: f.leader, round: 1000, encoded: message[len(message)-1:]})
 	runtime.GC()
-	if reference.Value() != nil || len(f.offers) != 1 {
-		t.Errorf("%d offers retain a message of %d bytes", len(f.offers), transport.MaxMessageSize)
+	if reference.Value() != nil || len(f.payloads.offers) != 1 {
+		t.Errorf("%d offers retain a message of %d bytes", len(f.payloads.offers), transport.MaxMessageSize)
 	}
 }
 

@@ -31,17 +31,17 @@ func (p loggedProof) coversProof(other loggedProof) bool {
 //
 // Invariants:
 //  1. Neither the store nor the listener gets a proof of the core before a synced proof covers it.
-//  2. A new log begins with loggedProofs, so whatever the node has proved stays provable.
+//  2. A new log begins with proofs.logged, so whatever the node has proved stays provable.
 type proofState struct {
-	// loggedProofs has the highest certificate and the highest summit proof of each threshold.
-	loggedProofs      []loggedProof
-	hasUnsyncedProofs bool
+	// logged has the highest certificate and the highest summit proof of each threshold.
+	logged      []loggedProof
+	hasUnsynced bool
 	// unsyncedCertificates and unsyncedSummitProofs are outputs of the core that wait for the next sync.
 	unsyncedCertificates []*chain.Certificate
 	unsyncedSummitProofs []*chain.SummitProof
 }
 
-// retainProof adds a proof to loggedProofs and returns true, unless one of them covers it.
+// retainProof adds a proof to proofs.logged and returns true, unless one of them covers it.
 func (r *Replica) retainProof(added loggedProof) bool {
 	// The proof of a block that is not final cannot be served yet, so it replaces no lower one.
 	servedHeight := max(r.finalHeights[1], r.config.Store.GetLastCommit().Height)
@@ -51,14 +51,14 @@ func (r *Replica) retainProof(added loggedProof) bool {
 				!r.config.Store.HasGapAfter(proof.height, other.height)
 		})
 	}
-	if isRedundant(added, r.loggedProofs) {
+	if isRedundant(added, r.proofs.logged) {
 		return false
 	}
-	candidates := append(slices.Clone(r.loggedProofs), added)
-	r.loggedProofs = nil
+	candidates := append(slices.Clone(r.proofs.logged), added)
+	r.proofs.logged = nil
 	for index, proof := range candidates {
-		if !isRedundant(proof, r.loggedProofs) && !isRedundant(proof, candidates[index+1:]) {
-			r.loggedProofs = append(r.loggedProofs, proof)
+		if !isRedundant(proof, r.proofs.logged) && !isRedundant(proof, candidates[index+1:]) {
+			r.proofs.logged = append(r.proofs.logged, proof)
 		}
 	}
 	return true
@@ -67,7 +67,7 @@ func (r *Replica) retainProof(added loggedProof) bool {
 func (r *Replica) logProof(proof loggedProof) {
 	if r.retainProof(proof) && r.log != nil {
 		r.log.Append(proof.record)
-		r.hasUnsyncedProofs = true
+		r.proofs.hasUnsynced = true
 	}
 }
 
@@ -92,12 +92,12 @@ func (r *Replica) logCoreProofs(output *consensus.Output) {
 		record := proof.Append(newProofRecord(recordSummitProof, len(proof.Confirmations)))
 		r.logProof(loggedProof{proof.Commit.Height, proof.GetThreshold(r.validators), record})
 	}
-	r.unsyncedCertificates = append(r.unsyncedCertificates, output.Certificates...)
-	r.unsyncedSummitProofs = append(r.unsyncedSummitProofs, output.SummitProofs...)
+	r.proofs.unsyncedCertificates = append(r.proofs.unsyncedCertificates, output.Certificates...)
+	r.proofs.unsyncedSummitProofs = append(r.proofs.unsyncedSummitProofs, output.SummitProofs...)
 
 	var detected, proved chain.FinalHeights
 	r.core.RaiseFinalHeights(&detected)
-	for _, proof := range r.loggedProofs {
+	for _, proof := range r.proofs.logged {
 		proved.RaiseHeight(proof.height, proof.threshold)
 	}
 	certified := r.computeCertifiedHeights()
@@ -110,25 +110,25 @@ func (r *Replica) logCoreProofs(output *consensus.Output) {
 
 // releaseProofs passes the proofs of the core to the store and the listener, if they are durable.
 func (r *Replica) releaseProofs() {
-	if r.hasUnsyncedProofs {
+	if r.proofs.hasUnsynced {
 		return
 	}
-	for _, certificate := range r.unsyncedCertificates {
+	for _, certificate := range r.proofs.unsyncedCertificates {
 		r.recordFailure(r.config.Store.SetCertificate(certificate))
 	}
-	r.newCertificates = append(r.newCertificates, r.unsyncedCertificates...)
-	r.newSummitProofs = append(r.newSummitProofs, r.unsyncedSummitProofs...)
-	r.unsyncedCertificates, r.unsyncedSummitProofs = nil, nil
+	r.reports.newCertificates = append(r.reports.newCertificates, r.proofs.unsyncedCertificates...)
+	r.reports.newSummitProofs = append(r.reports.newSummitProofs, r.proofs.unsyncedSummitProofs...)
+	r.proofs.unsyncedCertificates, r.proofs.unsyncedSummitProofs = nil, nil
 }
 
 // hasUnsyncedFinality reports whether a sync of the log would let the node report more.
 func (r *Replica) hasUnsyncedFinality() bool {
-	return r.hasUnsyncedProofs || r.finalHeights != r.syncedHeights
+	return r.proofs.hasUnsynced || r.finalHeights != r.syncedHeights
 }
 
 // markFinalitySynced follows each successful sync or replacement of the log.
 func (r *Replica) markFinalitySynced() {
-	r.syncedHeights, r.hasUnsyncedProofs = r.finalHeights, false
+	r.syncedHeights, r.proofs.hasUnsynced = r.finalHeights, false
 	r.releaseProofs()
 }
 
@@ -166,13 +166,13 @@ func (r *Replica) replayProof(record []byte, reader *codec.Reader) {
 // recoverProofs passes the logged proofs to the store and the listener after a start.
 func (r *Replica) recoverProofs() {
 	store := r.config.Store
-	for _, proof := range r.loggedProofs {
+	for _, proof := range r.proofs.logged {
 		certificate, summit := readProofRecord(proof.record[0], codec.NewReader(proof.record[1:]), r.config.Network)
 		if summit != nil {
-			r.newSummitProofs = append(r.newSummitProofs, summit)
+			r.reports.newSummitProofs = append(r.reports.newSummitProofs, summit)
 			continue
 		}
-		r.newCertificates = append(r.newCertificates, certificate)
+		r.reports.newCertificates = append(r.reports.newCertificates, certificate)
 		// The store's file of the latest certificate is not synced.
 		if commit, err := store.ReadCommit(proof.height); err == nil && commit == certificate.Commit {
 			r.recordFailure(store.SetCertificate(certificate))

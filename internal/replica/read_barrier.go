@@ -24,22 +24,22 @@ type readBarrier struct {
 	hasLostData bool
 	// loggedHeight is the log's final height at the start.
 	loggedHeight chain.Height
-	// startupHeight is the barrier. It is the maximum value until a quorum has responded.
-	startupHeight chain.Height
-	// publishedBarrier is the result of GetReadBarrier.
-	publishedBarrier atomic.Uint64
+	// height is the barrier. It is the maximum value until a quorum has responded.
+	height chain.Height
+	// published is the result of GetReadBarrier.
+	published atomic.Uint64
 }
 
 // GetReadBarrier returns a height that the chain may have reached before this validator started,
 // or 0 once that no longer matters. It is safe for concurrent use.
-func (r *Replica) GetReadBarrier() chain.Height { return chain.Height(r.publishedBarrier.Load()) }
+func (r *Replica) GetReadBarrier() chain.Height { return chain.Height(r.barrier.published.Load()) }
 
 func (r *Replica) publishReadBarrier() {
-	height := r.startupHeight
+	height := r.barrier.height
 	if r.isStartupObsolete() {
 		height = 0
 	}
-	r.publishedBarrier.Store(uint64(height))
+	r.barrier.published.Store(uint64(height))
 }
 
 // lacksLoggedBlocks reports whether the log records a final block above the executed ones.
@@ -48,7 +48,7 @@ func (r *Replica) lacksLoggedBlocks() bool {
 }
 
 func (r *Replica) beginReadBarrier() {
-	r.hasLostData, r.loggedHeight = r.hasLostHeights && !r.signing.GetHome().HasOverride, r.syncedHeights[chain.NetworkThreshold]
+	r.barrier.hasLostData, r.barrier.loggedHeight = r.recovery.hasLostHeights && !r.signing.GetHome().HasOverride, r.syncedHeights[chain.NetworkThreshold]
 	r.updateReadBarrier()
 	r.publishReadBarrier()
 }
@@ -59,26 +59,26 @@ func (r *Replica) updateReadBarrier() {
 		weight chain.Weight
 	}
 	claims := make([]claim, 0, len(r.startup.responses))
-	if !r.hasLostData {
-		claims = append(claims, claim{r.loggedHeight, r.validators.Weights[r.self]})
+	if !r.barrier.hasLostData {
+		claims = append(claims, claim{r.barrier.loggedHeight, r.validators.Weights[r.self]})
 	}
 	for index, response := range r.startup.responses {
 		if response == nil || response.HasLostData {
 			continue
 		}
 		height := response.FinalHeight
-		if r.hasLostData {
+		if r.barrier.hasLostData {
 			height = max(height, response.VoteHeight)
 		}
 		claims = append(claims, claim{height, r.validators.Weights[index]})
 	}
 	slices.SortFunc(claims, func(first, second claim) int { return cmp.Compare(first.height, second.height) })
-	r.startupHeight = math.MaxUint64
+	r.barrier.height = math.MaxUint64
 	var weight chain.Weight
 	for _, claimed := range claims {
 		weight += claimed.weight
 		if r.validators.IsQuorum(weight) {
-			r.startupHeight = max(claimed.height, r.loggedHeight)
+			r.barrier.height = max(claimed.height, r.barrier.loggedHeight)
 			return
 		}
 	}
@@ -86,17 +86,17 @@ func (r *Replica) updateReadBarrier() {
 
 // isReadBarrierUnknown reports whether a validator lacks the responses for its barrier.
 func (r *Replica) isReadBarrierUnknown() bool {
-	return r.startupHeight == math.MaxUint64 && !r.isStartupObsolete()
+	return r.barrier.height == math.MaxUint64 && !r.isStartupObsolete()
 }
 
 func (r *Replica) isBelowStartupHeight() bool {
-	isBelow := r.getDurableHeight(chain.NetworkThreshold) < r.startupHeight
+	isBelow := r.getDurableHeight(chain.NetworkThreshold) < r.barrier.height
 	switch {
-	case r.startupHeight == 0 || r.isStartupObsolete() || r.isFollower():
+	case r.barrier.height == 0 || r.isStartupObsolete() || r.isFollower():
 		return false
-	case r.hasLostData:
+	case r.barrier.hasLostData:
 		certificate := r.config.Store.GetLatestCertificate()
-		return isBelow || certificate == nil || certificate.Commit.Height < r.startupHeight
+		return isBelow || certificate == nil || certificate.Commit.Height < r.barrier.height
 	}
 	// Equivocators of this weight prevent the node from ever reaching the barrier.
 	return isBelow && r.getFaultyPercent() < chain.NetworkThreshold

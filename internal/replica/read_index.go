@@ -50,12 +50,12 @@ func (r *Replica) findReadPosition() (position freshness.Position, mayState bool
 }
 
 func (r *Replica) advanceReads() {
-	finalHeight := r.reportedHeights[chain.NetworkThreshold]
+	finalHeight := r.reports.heights[chain.NetworkThreshold]
 	confirmedTime := r.reads.readIndex.GetConfirmedTime()
 	r.deadline = min(r.deadline, r.reads.readIndex.Advance(freshness.Step{
 		Now: r.now, WallTime: r.config.GetWallTime(), FinalHeight: finalHeight, NeedsRenewal: r.reads.tracker.NeedsRenewal(r.now),
 	}))
-	if !r.state.IsInService() && r.reads.readIndex.GetConfirmedTime() != confirmedTime {
+	if !r.reports.state.IsInService() && r.reads.readIndex.GetConfirmedTime() != confirmedTime {
 		r.deadline = r.now
 	}
 	r.advanceCitationRead(finalHeight)

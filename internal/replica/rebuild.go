@@ -29,10 +29,10 @@ func (r *Replica) BeginRebuild() error {
 // changes nothing and returns the reason.
 func (r *Replica) FinishRebuild() error {
 	switch {
-	case r.haltReason != "":
-		return errors.New(r.haltReason)
-	case r.job != nil:
-		return fmt.Errorf("the node is in stage %s, which owns the log", r.job.stage)
+	case r.reports.haltReason != "":
+		return errors.New(r.reports.haltReason)
+	case r.jobs.running != nil:
+		return fmt.Errorf("the node is in stage %s, which owns the log", r.jobs.running.stage)
 	case r.standby.isActive:
 		return errors.New("another process holds this validator's key")
 	case !r.isRunning || r.core.IsBehind():

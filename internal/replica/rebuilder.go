@@ -44,7 +44,7 @@ func NewRebuilder(r *Replica, config RebuilderConfig) *Rebuilder { return &Rebui
 // SendRequests follows each Advance of the replica, and returns the latest time of the next one.
 func (b *Rebuilder) SendRequests() time.Duration {
 	r := b.replica
-	if r.job != nil || !r.requestInventories() {
+	if r.jobs.running != nil || !r.requestInventories() {
 		return r.deadline
 	}
 	if r.now >= r.startedAt+relayInterval {
@@ -65,7 +65,7 @@ func (b *Rebuilder) SendRequests() time.Duration {
 func (b *Rebuilder) GetReport() (report RebuildReport) {
 	r := b.replica
 	for _, peer := range r.listUnbannedPeers() {
-		switch stated := r.inventories[peer]; {
+		switch stated := r.inventories.responses[peer]; {
 		case slices.Contains(b.config.Excluded, peer):
 		case stated == nil || stated.era > r.getProvenEra() || (stated.hasSigningState && !r.hasProvenResponse(peer)):
 			report.Silent = append(report.Silent, peer)
@@ -126,11 +126,11 @@ func (b *Rebuilder) WriteSigningState() error {
 		return fmt.Errorf("units that %[1]s reported were not served; if they lack a start-up quorum, rebuild several "+
 			"validators at the same time, and if they are hostile, add --exclude %[1]s", b.config.FormatNames(holders))
 	}
-	if r.now < r.lastArrivalAt+noQuorumDelay+2*inventoryRequestInterval {
+	if r.now < r.inventories.lastArrivalAt+noQuorumDelay+2*inventoryRequestInterval {
 		// A concurrent rebuild needs this node's inventory of the stall before this process ends.
 		return errors.New("new units still arrive at this validator; repeat the command with a longer --fetch-timeout")
 	}
-	for index, stated := range r.inventories {
+	for index, stated := range r.inventories.responses {
 		// The peer has discarded the unit of its start-up response, unless the inventory includes it.
 		if response := r.startup.responses[index]; response != nil && stated != nil && stated.isStalled &&
 			!r.lacksUnitsOf(stated, r.self) {
@@ -143,7 +143,7 @@ func (b *Rebuilder) WriteSigningState() error {
 // listAdvancing returns those of responders whose DAG is not stalled.
 func (b *Rebuilder) listAdvancing(responders []chain.ValidatorIndex) []chain.ValidatorIndex {
 	return slices.DeleteFunc(slices.Clone(responders), func(peer chain.ValidatorIndex) bool {
-		return b.replica.inventories[peer].isStalled
+		return b.replica.inventories.responses[peer].isStalled
 	})
 }
 
@@ -151,6 +151,6 @@ func (b *Rebuilder) listAdvancing(responders []chain.ValidatorIndex) []chain.Val
 func (b *Rebuilder) listHolders() []chain.ValidatorIndex {
 	r := b.replica
 	return slices.DeleteFunc(r.listUnbannedPeers(), func(peer chain.ValidatorIndex) bool {
-		return r.inventories[peer] == nil || slices.Contains(b.config.Excluded, peer) || !r.lacksAnyUnit(r.inventories[peer])
+		return r.inventories.responses[peer] == nil || slices.Contains(b.config.Excluded, peer) || !r.lacksAnyUnit(r.inventories.responses[peer])
 	})
 }

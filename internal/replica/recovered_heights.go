@@ -48,7 +48,7 @@ func (c Continuity) IsLost() bool {
 }
 
 type continuityState struct {
-	thresholdRecoveryState
+	thresholds thresholdRecoveryState
 	// continuity is the value that the listener has.
 	continuity Continuity
 	// hasLostHeights is set, durably, from a loss or rollback of the log until the node has caught up.
@@ -69,12 +69,12 @@ type continuityState struct {
 // ReportRecoveredState gives the listener all that the node had reported before its start. A caller that
 // serves clients calls it before it does; otherwise the first message or Advance does. An error is fatal.
 func (r *Replica) ReportRecoveredState() error {
-	if r.hasRecoveredHeights {
+	if r.recovery.hasRecoveredHeights {
 		return r.err
 	}
-	r.hasRecoveredHeights, r.recoveredHeight = true, r.syncedHeights[1]
+	r.recovery.hasRecoveredHeights, r.recovery.recoveredHeight = true, r.syncedHeights[1]
 	store, stored := r.config.Store, []*chain.Certificate(nil)
-	if len(r.loggedProofs) == 0 {
+	if len(r.proofs.logged) == 0 {
 		stored = store.ListHeaviestCertificates()
 	}
 	r.recoverProofs()
@@ -107,36 +107,36 @@ func (r *Replica) ReportRecoveredState() error {
 
 // listFinalityRecords returns the records that follow the era record in a new log.
 func (r *Replica) listFinalityRecords() (records [][]byte) {
-	if r.hasLostHeights || r.finalHeights[chain.MaxThreshold] < r.lostHeight {
+	if r.recovery.hasLostHeights || r.finalHeights[chain.MaxThreshold] < r.recovery.lostHeight {
 		records = append(records, r.encodeLostHeights())
 	}
-	for _, proof := range r.loggedProofs {
+	for _, proof := range r.proofs.logged {
 		records = append(records, proof.record)
 	}
 	return records
 }
 
 func (r *Replica) encodeLostHeights() []byte {
-	record := codec.AppendBool([]byte{recordLostHeights}, r.hasLostHeights)
-	if r.lostHeight != 0 {
-		record = binary.BigEndian.AppendUint64(record, uint64(r.lostHeight))
+	record := codec.AppendBool([]byte{recordLostHeights}, r.recovery.hasLostHeights)
+	if r.recovery.lostHeight != 0 {
+		record = binary.BigEndian.AppendUint64(record, uint64(r.recovery.lostHeight))
 	}
 	return record
 }
 
 func (r *Replica) replayLostHeights(reader *codec.Reader) {
-	if r.hasLostHeights = reader.ReadBool(); reader.Len() != 0 {
-		r.lostHeight = chain.Height(reader.ReadUint64())
+	if r.recovery.hasLostHeights = reader.ReadBool(); reader.Len() != 0 {
+		r.recovery.lostHeight = chain.Height(reader.ReadUint64())
 	}
 }
 
 // GetLostHeight returns the height at which the node caught up after its last loss of the log, or 0.
 // It may have reported the blocks up to that height at thresholds that it has not regained.
-func (r *Replica) GetLostHeight() chain.Height { return r.lostHeight }
+func (r *Replica) GetLostHeight() chain.Height { return r.recovery.lostHeight }
 
 // getMaxReportedHeight returns an upper bound of the stored blocks that this or an earlier process has reported.
 func (r *Replica) getMaxReportedHeight() chain.Height {
-	if r.hasLostHeights {
+	if r.recovery.hasLostHeights {
 		return r.config.Store.GetLastCommit().Height
 	}
 	return r.finalHeights[1]
@@ -144,7 +144,7 @@ func (r *Replica) getMaxReportedHeight() chain.Height {
 
 // noteLostHeights records that the log may lack heights that the node has reported. The caller syncs the log.
 func (r *Replica) noteLostHeights() {
-	r.hasLostHeights, r.hasCaughtUp = true, false
+	r.recovery.hasLostHeights, r.recovery.hasCaughtUp = true, false
 	if r.log != nil {
 		r.log.Append(r.encodeLostHeights())
 	}
@@ -152,7 +152,7 @@ func (r *Replica) noteLostHeights() {
 
 // noteLostData follows the proof that a validator's log is rolled back. The caller syncs the log.
 func (r *Replica) noteLostData() {
-	r.hasLostData = true
+	r.barrier.hasLostData = true
 	r.updateReadBarrier()
 	r.noteLostHeights()
 }
@@ -160,21 +160,21 @@ func (r *Replica) noteLostData() {
 // evaluateContinuity returns the Continuity of a node that is in state.
 func (r *Replica) evaluateContinuity(state State) Continuity {
 	// The listener must learn of a loss even if the node has caught up in the same step.
-	if r.hasLostHeights && !r.hasCaughtUp && !r.continuity.IsLost() {
-		r.continuity = ContinuityLost
+	if r.recovery.hasLostHeights && !r.recovery.hasCaughtUp && !r.recovery.continuity.IsLost() {
+		r.recovery.continuity = ContinuityLost
 		r.config.Listener.OnContinuity(ContinuityLost)
 	}
-	r.hasCaughtUp = r.hasCaughtUp || r.isCaughtUp(state)
-	if r.hasCaughtUp && r.hasLostHeights && r.job == nil {
-		r.hasLostHeights, r.lostHeight = false, r.finalHeights[chain.NetworkThreshold]
+	r.recovery.hasCaughtUp = r.recovery.hasCaughtUp || r.isCaughtUp(state)
+	if r.recovery.hasCaughtUp && r.recovery.hasLostHeights && r.jobs.running == nil {
+		r.recovery.hasLostHeights, r.recovery.lostHeight = false, r.finalHeights[chain.NetworkThreshold]
 		if r.log != nil {
 			r.log.Append(r.encodeLostHeights())
 			r.syncLog()
 		}
 	}
-	hasLostData := r.hasLostHeights || r.config.Store.GetAnchoredHeight() < r.recoveredHeight
+	hasLostData := r.recovery.hasLostHeights || r.config.Store.GetAnchoredHeight() < r.recovery.recoveredHeight
 	switch {
-	case r.hasCaughtUp:
+	case r.recovery.hasCaughtUp:
 		return ContinuityVerified
 	case hasLostData && r.config.Store.IsArchive() && r.isOffline():
 		return ContinuityLostOffline
@@ -195,11 +195,11 @@ func (r *Replica) isCaughtUp(state State) bool {
 func (r *Replica) isOffline() bool {
 	for index := range r.validators.Len() {
 		if peer := chain.ValidatorIndex(index); (!r.isValidator || peer != r.self) && r.isReachable(peer) {
-			r.connectedAt = r.now
+			r.recovery.connectedAt = r.now
 			break
 		}
 	}
-	return r.hasReached(max(r.connectedAt, r.startedAt) + rollbackDetectionTimeout)
+	return r.hasReached(max(r.recovery.connectedAt, r.startedAt) + rollbackDetectionTimeout)
 }
 
 // reportCertifiedHeights makes the progress of catch-up reportable in a validator whose core does not run.
@@ -213,8 +213,8 @@ func (r *Replica) reportCertifiedHeights() {
 	}
 	certificate := r.config.Store.GetLatestCertificate()
 	if certificate != nil && certificate.Commit.Height > r.finalHeights[1] && r.isSafeCertificate(certificate) &&
-		r.hasReached(r.certifiedReportAt) {
-		r.certifiedReportAt = r.now + certifiedReportInterval
+		r.hasReached(r.recovery.certifiedReportAt) {
+		r.recovery.certifiedReportAt = r.now + certifiedReportInterval
 		if err := r.config.Store.Sync(); err != nil {
 			r.recordFailure(fmt.Errorf("sync the block store: %w", err))
 			return

@@ -42,8 +42,8 @@ func startObserver(t *testing.T, node *blockstoretest.Node) (*Replica, *recordin
 
 func requireContinuity(t *testing.T, subject *Replica, now time.Duration, expected Continuity) {
 	t.Helper()
-	if _, err := subject.Advance(now); err != nil || subject.continuity != expected {
-		t.Fatalf("continuity at %s is %d with error %v, expected %d", now, subject.continuity, err, expected)
+	if _, err := subject.Advance(now); err != nil || subject.recovery.continuity != expected {
+		t.Fatalf("continuity at %s is %d with error %v, expected %d", now, subject.recovery.continuity, err, expected)
 	}
 }
 

@@ -6,20 +6,13 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
-// The log repeats the current era's checkpoint and payloads. After a loss of
-// blocks these may be the network's only copies, so none of them is discarded.
-type recoveryState struct {
-	// unstoredPayloads holds the logged payloads of the executed blocks that the store lacks, until the era ends.
-	unstoredPayloads map[chain.Hash][]byte
-}
-
-// replayPayload restores one payload record of the log.
+// replayPayload restores one payload record of the log. After a loss of blocks it may be the network's only copy.
 func (r *Replica) replayPayload(height chain.Height, blockID chain.Hash, encoded []byte) {
 	store := r.config.Store
 	if height > store.GetLastCommit().Height {
-		r.payloads[blockID] = &payloadEntry{height: height, encoded: encoded, isLogged: true}
+		r.payloads.entries[blockID] = &payloadEntry{height: height, encoded: encoded, isLogged: true}
 	} else if !store.HasBlock(height) {
-		r.unstoredPayloads[blockID] = encoded
+		r.payloads.unstored[blockID] = encoded
 	}
 }
 
@@ -49,7 +42,7 @@ func (r *Replica) findHeldBlock(certified *chain.Block, height chain.Height) (*c
 		block = parent.GetAncestor(height).Header
 	}
 	var payload []byte
-	if entry := r.payloads[block.ID]; entry != nil {
+	if entry := r.payloads.entries[block.ID]; entry != nil {
 		payload = entry.encoded
 	}
 	if !block.MatchesPayload(payload) {

@@ -53,7 +53,7 @@ func TestFloodDoesNotExcludeAnotherPeerFromARelayBudget(t *testing.T) {
 func TestReservesOfManySendersAreLimitedTogether(t *testing.T) {
 	f, acceptedCount := newStartupFixture(t, true), 0
 	for sender := range chain.ValidatorIndex(300) {
-		if f.tryChargeSharedRelayBudget(2, roleForwardedTarget, sender) {
+		if f.relayLimiter.tryChargeShared(f.now, 2, roleForwardedTarget, sender) {
 			acceptedCount++
 		}
 	}
@@ -62,7 +62,7 @@ func TestReservesOfManySendersAreLimitedTogether(t *testing.T) {
 	}
 	for index := range acceptedCount + 1 {
 		for _, role := range []relayRole{roleDeliveringRelay, roleForwardedSource} {
-			if isAccepted := f.tryChargeRelayBudget(1, role); isAccepted != (index < acceptedCount) {
+			if isAccepted := f.relayLimiter.tryCharge(f.now, 1, role); isAccepted != (index < acceptedCount) {
 				t.Fatalf("role %d: isAccepted is %t for message %d, and a relay sends %d", role, isAccepted, index, acceptedCount)
 			}
 		}

@@ -20,20 +20,20 @@ const (
 // validator with fewer connections may follow the chain and reach no such leader. It then passes its entries on as
 // an observer does, and the receiver becomes their entry node too.
 type entryRelayState struct {
-	// relayedHeight is the executed height at the last search for entries. The next is not before entryRelayAt.
+	// relayedHeight is the executed height at the last search for entries. The next is not before nextAt.
 	relayedHeight chain.Height
-	entryRelayAt  time.Duration
-	// relayedEntryBudgets has an element for each validator that has sent a batch.
-	relayedEntryBudgets map[transport.PeerID]*tokenbucket.Bucket
+	nextAt        time.Duration
+	// budgets has an element for each validator that has sent a batch.
+	budgets map[transport.PeerID]*tokenbucket.Bucket
 }
 
 // relayPendingEntries does nothing in a stall, in which no other validator could order the entries either.
 func (r *Replica) relayPendingEntries() {
 	height := r.config.Store.GetLastCommit().Height
-	if height == r.relayedHeight || r.now < r.entryRelayAt {
+	if height == r.entryRelay.relayedHeight || r.now < r.entryRelay.nextAt {
 		return
 	}
-	r.relayedHeight, r.entryRelayAt = height, r.now+followerForwardInterval
+	r.entryRelay.relayedHeight, r.entryRelay.nextAt = height, r.now+followerForwardInterval
 	if r.config.Application.HasPending() && !r.isConnectedToQuorum() {
 		r.forwardDueEntries()
 	} else {
@@ -53,13 +53,13 @@ func (r *Replica) isConnectedToQuorum() bool {
 
 // handleRelayedEntries drops a batch beyond the budget of peer, which repeats it for lack of a receipt.
 func (r *Replica) handleRelayedEntries(peer transport.PeerID, entries []byte) {
-	if r.relayedEntryBudgets == nil {
-		r.relayedEntryBudgets = map[transport.PeerID]*tokenbucket.Bucket{}
+	if r.entryRelay.budgets == nil {
+		r.entryRelay.budgets = map[transport.PeerID]*tokenbucket.Bucket{}
 	}
-	if r.relayedEntryBudgets[peer] == nil {
-		r.relayedEntryBudgets[peer] = new(tokenbucket.New(relayedEntryByteRate, 2*maxUnacknowledgedBytes))
+	if r.entryRelay.budgets[peer] == nil {
+		r.entryRelay.budgets[peer] = new(tokenbucket.New(relayedEntryByteRate, 2*maxUnacknowledgedBytes))
 	}
-	if r.relayedEntryBudgets[peer].TryTakeTokens(r.now, int64(max(len(entries), minRelayedEntryBytes))) {
+	if r.entryRelay.budgets[peer].TryTakeTokens(r.now, int64(max(len(entries), minRelayedEntryBytes))) {
 		r.admitForwardedEntries(peer, entries)
 	}
 }

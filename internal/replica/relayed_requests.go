@@ -9,7 +9,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -31,13 +30,6 @@ const (
 	maxRelayedResponseAge = 10 * time.Second
 	// maxRelayedBaseBytes and binary.MaxVarintLen32 for each validator limit the size of an inner message.
 	maxRelayedBaseBytes = 1 << 10
-
-	// Each budget of a peer has totalRelayRate messages a second divided by the validator count, and at least minRelayRate.
-	totalRelayRate, minRelayRate, relayBurst = 2400, 8, 32
-	// A sender of at most reservedRelayRate messages a second may overdraw a shared budget, up to maxRelayDeficit for all senders.
-	reservedRelayRate, maxRelayDeficit = 3, 32
-	// The last relayShareBurst messages of that deficit also charge the sender's equal share of the budget's rate.
-	relayShareBurst = 16
 )
 
 // relayedMessage is a decoded message of KindRelayedMessage.
@@ -49,36 +41,6 @@ type relayedMessage struct {
 	inner          []byte
 	// relay is the peer that has delivered the message. It is not encoded.
 	relay chain.ValidatorIndex
-}
-
-// relayRole selects one of a peer's budgets.
-type relayRole int
-
-const (
-	// roleForwardedSource and roleForwardedTarget limit what this node forwards.
-	roleForwardedSource relayRole = iota
-	roleForwardedTarget
-	// roleDeliveringRelay limits the signature checks, and roleRequester the responses.
-	roleDeliveringRelay
-	roleRequester
-)
-
-type relayBudgetKey struct {
-	peer chain.ValidatorIndex
-	role relayRole
-	// With isReserve or isShare, the key selects the reserve or the share of sender in that budget.
-	isReserve, isShare bool
-	sender             chain.ValidatorIndex
-}
-
-type relayState struct {
-	// queryAt is the time of the next series of relayed start-up queries.
-	queryAt time.Duration
-	budgets map[relayBudgetKey]*tokenbucket.Bucket
-}
-
-func newRelayState(now time.Duration) relayState {
-	return relayState{now + relayInterval, map[relayBudgetKey]*tokenbucket.Bucket{}}
 }
 
 func (m *relayedMessage) appendSignedFields(buffer []byte) []byte {
@@ -113,10 +75,10 @@ func decodeRelayedMessage(validators *chain.ValidatorSet, encoded []byte) (*rela
 // relayMissingQueries sends a series of relayed start-up queries once direct responses have stopped arriving.
 func (r *Replica) relayMissingQueries() {
 	if r.startup.phase != awaitingQuorum && !r.isReadBarrierUnknown() {
-		r.relay.queryAt = r.now + relayInterval
-	} else if r.isRepeatDue(r.relay.queryAt) {
-		r.relay.queryAt = r.now + relayInterval
-		r.deadline = min(r.deadline, r.relay.queryAt)
+		r.startup.relayAt = r.now + relayInterval
+	} else if r.isRepeatDue(r.startup.relayAt) {
+		r.startup.relayAt = r.now + relayInterval
+		r.deadline = min(r.deadline, r.startup.relayAt)
 		r.relayRequest(r.encodeStartupQuery(), r.isResponseMissing)
 	}
 }
@@ -164,53 +126,6 @@ func (r *Replica) sendRelayedResponse(request *relayedMessage, response []byte) 
 	})
 }
 
-func (r *Replica) getRelayBudget(key relayBudgetKey) *tokenbucket.Bucket {
-	if r.relay.budgets[key] == nil {
-		rate, burst := int64(max(minRelayRate, totalRelayRate/r.validators.Len())), int64(relayBurst)
-		switch {
-		case key.isReserve:
-			rate, burst = reservedRelayRate, reservedRelayRate
-		case key.isShare:
-			burst = relayShareBurst * int64(r.validators.Len())
-		// These budgets cover all that an overdrawn one lets pass, or the responses to it.
-		case key.role == roleDeliveringRelay || key.role == roleForwardedSource:
-			burst += maxRelayDeficit
-		}
-		r.relay.budgets[key] = new(tokenbucket.New(rate, burst))
-	}
-	return r.relay.budgets[key]
-}
-
-func (r *Replica) tryChargeRelayBudget(peer chain.ValidatorIndex, role relayRole) bool {
-	return r.getRelayBudget(relayBudgetKey{peer: peer, role: role}).TryTakeTokens(r.now, 1)
-}
-
-// tryChargeSharedRelayBudget charges a budget of peer that other senders can exhaust. A reserve
-// is charged from half of relayBurst down, so a flood has used its own when the budget is exhausted.
-func (r *Replica) tryChargeSharedRelayBudget(peer chain.ValidatorIndex, role relayRole, sender chain.ValidatorIndex) bool {
-	budget := r.getRelayBudget(relayBudgetKey{peer: peer, role: role})
-	tokenCount := budget.CountTokens(r.now)
-	hasReserve := tokenCount <= relayBurst/2 &&
-		r.getRelayBudget(relayBudgetKey{peer: peer, role: role, isReserve: true, sender: sender}).TryTakeTokens(r.now, 1)
-	isAccepted := tokenCount > 0 ||
-		(hasReserve && r.tryChargeRelayShare(relayBudgetKey{peer: peer, role: role, isShare: true, sender: sender}, -tokenCount))
-	if isAccepted {
-		budget.TakeTokens(r.now, 1)
-	}
-	return isAccepted
-}
-
-// tryChargeRelayShare reports whether a sender may raise deficit. Its limit falls as it uses its share, at a token per validator
-// for each message. All shares together refill no faster than the budget, so colluding senders cannot hold the deficit at the limit.
-func (r *Replica) tryChargeRelayShare(key relayBudgetKey, deficit int64) bool {
-	excess, cost := deficit-(maxRelayDeficit-relayShareBurst), int64(r.validators.Len())
-	if excess < 0 {
-		return true
-	}
-	share := r.getRelayBudget(key)
-	return share.CountTokens(r.now)/cost > excess && share.TryTakeTokens(r.now, cost)
-}
-
 // handleRelayedMessage forwards or handles a message. A relay checks no signature, so a wrong one is not its fault.
 func (r *Replica) handleRelayedMessage(peer chain.ValidatorIndex, encoded []byte) {
 	message, err := decodeRelayedMessage(r.validators, encoded)
@@ -221,8 +136,8 @@ func (r *Replica) handleRelayedMessage(peer chain.ValidatorIndex, encoded []byte
 		r.penalizePeer(transport.PeerID(peer), fmt.Errorf("%w: message from validator %d to validator %d has a second relay",
 			chain.ErrInvalid, message.source, message.target))
 	case message.target != r.self:
-		if r.isConnected(message.target) && r.tryChargeRelayBudget(peer, roleForwardedSource) &&
-			r.tryChargeSharedRelayBudget(message.target, roleForwardedTarget, peer) {
+		if r.isConnected(message.target) && r.relayLimiter.tryCharge(r.now, peer, roleForwardedSource) &&
+			r.relayLimiter.tryChargeShared(r.now, message.target, roleForwardedTarget, peer) {
 			r.sendEncoded(message.target, encoded)
 		}
 	default:
@@ -232,7 +147,7 @@ func (r *Replica) handleRelayedMessage(peer chain.ValidatorIndex, encoded []byte
 
 // deliverRelayedMessage handles a message whose target is this validator, if its signature is valid.
 func (r *Replica) deliverRelayedMessage(peer chain.ValidatorIndex, message *relayedMessage) {
-	if r.tryChargeRelayBudget(peer, roleDeliveringRelay) && r.config.Verifier.VerifyAll([]chain.SignatureCheck{{
+	if r.relayLimiter.tryCharge(r.now, peer, roleDeliveringRelay) && r.config.Verifier.VerifyAll([]chain.SignatureCheck{{
 		Key: &r.validators.Keys[message.source], Message: message.buildSigningMessage(r.config.Network.ChainID), Signature: &message.signature,
 	}}) {
 		message.relay = peer
@@ -245,7 +160,7 @@ func (r *Replica) handleVerifiedRelayedMessage(message *relayedMessage) {
 	isFresh := message.nonce == r.startup.nonce && message.requestedAt <= r.now && message.requestedAt >= r.now-maxRelayedResponseAge
 	switch kind := message.inner[0]; {
 	case kind == wire.KindStartupQuery || kind == kindInventoryRequest:
-		if r.tryChargeSharedRelayBudget(message.source, roleRequester, message.relay) {
+		if r.relayLimiter.tryChargeShared(r.now, message.source, roleRequester, message.relay) {
 			r.handleRelayedRequest(message)
 		}
 	case !isFresh:

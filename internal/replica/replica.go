@@ -109,31 +109,32 @@ type Replica struct {
 	startedAt     time.Duration
 	startup       startupQuery
 	standby       standbyMode
-	relay         relayState
+	relayLimiter  relayLimiter
 	reads         readGuard
 	rules         *rulesWatcher
 
+	// logState has the fields that every part reads.
 	logState
-	readBarrier
-	participationState
-	inventoryState
-	eraState
-	payloadState
-	jobState
-	reportState
-	proofState
-	continuityState
-	heavierCertificateState
-	observerState
-	forwardState
-	followerEvidenceState
-	recoveryState
-	subscriptionState
-	topologyState
-	linkProbeState
-	entryRelayState
-	sparseLinkState
-	aggregationState
+
+	barrier             readBarrier
+	participation       participationState
+	inventories         inventoryState
+	eraChange           eraState
+	payloads            payloadState
+	jobs                jobState
+	reports             reportState
+	proofs              proofState
+	recovery            continuityState
+	heavierCertificates heavierCertificateState
+	follower            observerState
+	forwards            forwardState
+	bans                followerEvidenceState
+	subscription        subscriptionState
+	distances           topologyState
+	linkProbes          linkProbeState
+	entryRelay          entryRelayState
+	links               sparseLinkState
+	aggregation         aggregationState
 }
 
 // Open recovers a replica from its log, to which it writes nothing.
@@ -152,8 +153,8 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.scheduler.SetRoundTripFunc(config.Connections.MeasureRoundTrip)
 	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
-	r.relayScores, r.topologyState = broadcast.NewRelayScores(r.self, count), newTopologyState(count)
-	r.aggregationState = newAggregationState(&config, r.self)
+	r.relayScores, r.distances = broadcast.NewRelayScores(r.self, count), newTopologyState(count)
+	r.aggregation = newAggregationState(&config, r.self)
 	selfID := transport.PeerID(count)
 	if r.isValidator {
 		selfID = transport.PeerID(r.self)
@@ -165,12 +166,12 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes, ReplacePeer: config.Connections.ReplacePeer,
 		GetReportedHeight: r.getMaxReportedHeight,
 	})
-	r.pausedUntil, r.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
-	r.banRequests = r.newBanRequester()
+	r.subscription.pausedUntil, r.eraChange.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
+	r.bans.requests = r.newBanRequester()
 	r.leaseRequests.forwardBudget = tokenbucket.New(maxLeaseForwardRate, maxLeaseForwardRate)
-	r.notices, r.inventories, r.relay = make([]abstentionNotice, count), make([]*inventory, count), newRelayState(now)
-	r.sparseLinkState = newSparseLinkState(count)
-	r.futureMessages, r.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
+	r.participation.notices, r.inventories.responses, r.relayLimiter = make([]abstentionNotice, count), make([]*inventory, count), newRelayLimiter(count)
+	r.links = newSparseLinkState(count)
+	r.eraChange.futureMessages, r.eraChange.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
@@ -206,10 +207,10 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	if r.err != nil || !r.isValidator || int(peer) >= r.validators.Len() {
 		return
 	}
-	r.servedCheckpoints[peer] = servedCheckpoint{}
+	r.eraChange.servedCheckpoints[peer] = servedCheckpoint{}
 	r.peers.ResetPeer(chain.ValidatorIndex(peer))
-	r.nextAnnouncementTimes[peer] = 0
-	r.sealer.ResetPeer(chain.ValidatorIndex(peer))
+	r.distances.nextAnnouncementTimes[peer] = 0
+	r.aggregation.sealer.ResetPeer(chain.ValidatorIndex(peer))
 	r.resetSubscription(chain.ValidatorIndex(peer))
 	r.resetLinkShortage(chain.ValidatorIndex(peer))
 	r.standby.checkAt = now
@@ -225,16 +226,16 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	r.now, r.deadline = now, consensus.NoDeadline
 	switch {
 	case r.ReportRecoveredState() != nil:
-	case r.job == nil:
+	case r.jobs.running == nil:
 		r.advanceComponents()
 	case r.config.Worker.TryFinish():
 		r.completeJob()
 		// A completion that has sent messages sets the deadline, so that the transport writes them first.
-		if r.job == nil && r.deadline != now {
+		if r.jobs.running == nil && r.deadline != now {
 			r.advanceComponents()
 		}
 	}
-	if r.err == nil && r.job == nil && r.isValidator {
+	if r.err == nil && r.jobs.running == nil && r.isValidator {
 		r.requestCheckpoint()
 		r.requestPayloads()
 		r.fetchMissedCertificates()
@@ -250,11 +251,11 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.trackProgress()
 	}
 	if r.err == nil {
-		r.deadline = min(r.deadline, r.aggregator.SendDue(now, r.sendEncoded))
+		r.deadline = min(r.deadline, r.aggregation.aggregator.SendDue(now, r.sendEncoded))
 		r.sendBanRequests()
 		r.reportChanges()
 	}
-	if r.err == nil && r.job == nil {
+	if r.err == nil && r.jobs.running == nil {
 		r.advanceReads()
 	}
 	return r.deadline, r.err
@@ -275,7 +276,7 @@ func (r *Replica) advanceComponents() {
 		r.resumeCore()
 		r.reportCertifiedBlock()
 		r.reportCertifiedHeights()
-		for r.err == nil && r.isRunning && r.job == nil && r.advanceCore() {
+		for r.err == nil && r.isRunning && r.jobs.running == nil && r.advanceCore() {
 		}
 	} else if r.err == nil {
 		r.advanceObserver()
@@ -288,16 +289,16 @@ func (r *Replica) advanceCore() bool {
 	// A sync postpones the tasks of its output. They start before the next messages are handled,
 	// because each batch of messages can require another sync. The inbox is never skipped twice
 	// in a row, which bounds its size.
-	skipsInbox := r.hasPostponedTasks
+	skipsInbox := r.jobs.hasPostponedTasks
 	if skipsInbox {
-		r.hasPostponedTasks, r.deadline = false, r.now
+		r.jobs.hasPostponedTasks, r.deadline = false, r.now
 	} else {
 		r.handleInbox()
 	}
 	begin := r.beginStage()
 	output := r.core.Advance(r.now)
 	r.endStage(StageConsensus, begin)
-	if slices.ContainsFunc(r.earlyProposals, r.isProposalDue) {
+	if slices.ContainsFunc(r.payloads.earlyProposals, r.isProposalDue) {
 		output.Deadline = r.now
 	}
 
@@ -315,7 +316,7 @@ func (r *Replica) advanceCore() bool {
 	}
 	r.logCoreProofs(&output)
 	if output.MustSync || len(output.Evidence) != 0 || (!output.IsBlocking && r.finalHeights != r.syncedHeights) {
-		r.hasPostponedTasks = !skipsInbox && (output.IsBlocking || len(output.Payloads)+len(output.FinalBlocks) != 0)
+		r.jobs.hasPostponedTasks = !skipsInbox && (output.IsBlocking || len(output.Payloads)+len(output.FinalBlocks) != 0)
 		r.startSync(func() {
 			r.sendOutput(&output)
 			r.deadline = r.now
@@ -327,7 +328,7 @@ func (r *Replica) advanceCore() bool {
 		return true
 	}
 	r.deadline = min(r.deadline, output.Deadline)
-	if r.err == nil && r.hasUnsyncedProofs {
+	if r.err == nil && r.proofs.hasUnsynced {
 		r.startSync(func() {})
 	}
 	return false

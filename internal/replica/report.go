@@ -8,14 +8,14 @@ import (
 
 // reportState tracks what the listener has been told.
 type reportState struct {
-	state                 State
-	reason                string
-	haltReason            string
-	reportedRole          signing.State
-	reportedHeights       chain.FinalHeights
-	reportedEvidenceCount int
-	newCertificates       []*chain.Certificate
-	newSummitProofs       []*chain.SummitProof
+	state           State
+	reason          string
+	haltReason      string
+	role            signing.State
+	heights         chain.FinalHeights
+	evidenceCount   int
+	newCertificates []*chain.Certificate
+	newSummitProofs []*chain.SummitProof
 }
 
 // getFaultyPercent returns the weight of the known equivocators.
@@ -48,14 +48,14 @@ func (r *Replica) raiseCertified(certificate *chain.Certificate) {
 	}
 	r.logCertificate(certificate)
 	r.recordSigners(certificate)
-	r.newCertificates = append(r.newCertificates, certificate)
+	r.reports.newCertificates = append(r.reports.newCertificates, certificate)
 }
 
 func (r *Replica) noteHalt() {
-	if r.haltReason == "" && r.core != nil {
-		r.haltReason = r.core.GetHaltReason()
+	if r.reports.haltReason == "" && r.core != nil {
+		r.reports.haltReason = r.core.GetHaltReason()
 		if r.core.HasExecutionFault() {
-			r.haltReason += "; " + blockstore.LedgerRepair
+			r.reports.haltReason += "; " + blockstore.LedgerRepair
 		}
 	}
 }
@@ -63,11 +63,11 @@ func (r *Replica) noteHalt() {
 // reportChanges tells the listener what has changed and is durable.
 func (r *Replica) reportChanges() {
 	listener := r.config.Listener
-	for _, evidence := range r.evidence[r.reportedEvidenceCount:] {
+	for _, evidence := range r.evidence[r.reports.evidenceCount:] {
 		r.blockValidator(evidence.GetValidator())
 		listener.OnEvidence(evidence)
 	}
-	r.reportedEvidenceCount = len(r.evidence)
+	r.reports.evidenceCount = len(r.evidence)
 
 	r.noteHalt()
 	r.publishReadBarrier()
@@ -81,13 +81,13 @@ func (r *Replica) reportChanges() {
 	if !r.isReportDelayed() {
 		r.reportFinality()
 	}
-	if continuity != r.continuity {
-		r.continuity = continuity
+	if continuity != r.recovery.continuity {
+		r.recovery.continuity = continuity
 		listener.OnContinuity(continuity)
 	}
-	r.reason = reason
-	if state != r.state {
-		r.state = state
+	r.reports.reason = reason
+	if state != r.reports.state {
+		r.reports.state = state
 		r.config.Logger.Info("changed state", "state", state, "reason", reason)
 		listener.OnState(state)
 	}
@@ -96,27 +96,27 @@ func (r *Replica) reportChanges() {
 // reportProofs precedes reportFinality, so that a result that the new heights release finds its proof.
 func (r *Replica) reportProofs() {
 	listener := r.config.Listener
-	for _, proof := range r.newSummitProofs {
+	for _, proof := range r.reports.newSummitProofs {
 		listener.OnSummitProof(proof)
 	}
-	for _, certificate := range r.newCertificates {
+	for _, certificate := range r.reports.newCertificates {
 		listener.OnCertificate(certificate)
 	}
-	r.newSummitProofs, r.newCertificates = nil, nil
+	r.reports.newSummitProofs, r.reports.newCertificates = nil, nil
 }
 
 // reportFinality gives the listener the durable heights of the executed blocks.
 func (r *Replica) reportFinality() {
 	heights, executedHeight := r.syncedHeights, r.config.Store.GetAnchoredHeight()
 	for index := range heights {
-		heights[index] = max(min(heights[index], executedHeight), r.reportedHeights[index])
+		heights[index] = max(min(heights[index], executedHeight), r.reports.heights[index])
 	}
 	// No sync of the log precedes the report of blocks that were lost and have been fetched again.
-	if r.reportedHeights[1] < min(heights[1], r.recoveredHeight) {
+	if r.reports.heights[1] < min(heights[1], r.recovery.recoveredHeight) {
 		r.recordFailure(r.config.Store.Sync())
 	}
-	if r.err == nil && heights != r.reportedHeights {
-		r.reportedHeights = heights
-		r.config.Listener.OnFinality(&r.reportedHeights)
+	if r.err == nil && heights != r.reports.heights {
+		r.reports.heights = heights
+		r.config.Listener.OnFinality(&r.reports.heights)
 	}
 }

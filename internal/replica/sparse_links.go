@@ -25,16 +25,16 @@ const (
 // Units and proposals travel directly between a leader and the other validators. If the links are too
 // sparse for that, the core passes them on from peer to peer (consensus.Config.HasSparseLinks).
 type sparseLinkState struct {
-	linkCheckAt time.Duration
-	// shortageAt is the time from which hasLinkShortage is due, or consensus.NoDeadline.
-	shortageAt      time.Duration
-	hasLinkShortage bool
+	checkAt time.Duration
+	// shortageAt is the time from which hasShortage is due, or consensus.NoDeadline.
+	shortageAt  time.Duration
+	hasShortage bool
 	// sentStatements is indexed by validator.
 	sentStatements []shortageStatement
 	// peerHasShortage is indexed by validator. It holds the last statement on the current connection.
 	peerHasShortage []bool
-	// hasSparseLinks is set if this validator, or connected ones with over a third of the weight, have a shortage.
-	hasSparseLinks bool
+	// areSparse is set if this validator, or connected ones with over a third of the weight, have a shortage.
+	areSparse bool
 }
 
 // shortageStatement is the last kindLinkShortage message to one peer.
@@ -51,47 +51,47 @@ func newSparseLinkState(validatorCount int) sparseLinkState {
 }
 
 func (r *Replica) updateSparseLinks() {
-	if r.now < r.linkCheckAt {
+	if r.now < r.links.checkAt {
 		return
 	}
-	r.linkCheckAt = r.now + linkCheckInterval
+	r.links.checkAt = r.now + linkCheckInterval
 	if r.isConnectedToQuorum() {
-		r.shortageAt = consensus.NoDeadline
+		r.links.shortageAt = consensus.NoDeadline
 	} else {
-		r.shortageAt = min(r.shortageAt, r.now+linkShortageDelay)
+		r.links.shortageAt = min(r.links.shortageAt, r.now+linkShortageDelay)
 	}
-	r.hasLinkShortage = r.now >= r.shortageAt
+	r.links.hasShortage = r.now >= r.links.shortageAt
 	var shortageWeight chain.Weight
 	for index, weight := range r.validators.Weights {
 		peer := chain.ValidatorIndex(index)
-		if r.peerHasShortage[peer] && r.isConnected(peer) {
+		if r.links.peerHasShortage[peer] && r.isConnected(peer) {
 			shortageWeight += weight
 		}
 		if r.isShortageStatementDue(peer) && r.isConnected(peer) {
 			r.sendLinkShortage(peer)
 		}
 	}
-	if hasSparseLinks := r.hasLinkShortage || r.validators.ExceedsOneThird(shortageWeight); hasSparseLinks != r.hasSparseLinks {
-		r.hasSparseLinks = hasSparseLinks
+	if hasSparseLinks := r.links.hasShortage || r.validators.ExceedsOneThird(shortageWeight); hasSparseLinks != r.links.areSparse {
+		r.links.areSparse = hasSparseLinks
 		r.config.Logger.Debug("changed the dissemination of units", "has_sparse_links", hasSparseLinks)
 	}
 }
 
 // isShortageStatementDue includes a peer that has missed a change while its connection was stalled.
 func (r *Replica) isShortageStatementDue(peer chain.ValidatorIndex) bool {
-	sent := r.sentStatements[peer]
-	return sent.hasShortage != r.hasLinkShortage || (sent.hasShortage && r.now >= sent.sentAt+shortageRepeatInterval)
+	sent := r.links.sentStatements[peer]
+	return sent.hasShortage != r.links.hasShortage || (sent.hasShortage && r.now >= sent.sentAt+shortageRepeatInterval)
 }
 
 func (r *Replica) sendLinkShortage(peer chain.ValidatorIndex) {
-	r.sentStatements[peer] = shortageStatement{hasShortage: r.hasLinkShortage, sentAt: r.now}
-	r.sendEncoded(peer, codec.AppendBool([]byte{kindLinkShortage}, r.hasLinkShortage))
+	r.links.sentStatements[peer] = shortageStatement{hasShortage: r.links.hasShortage, sentAt: r.now}
+	r.sendEncoded(peer, codec.AppendBool([]byte{kindLinkShortage}, r.links.hasShortage))
 }
 
 // resetLinkShortage follows a new connection, on which neither end has stated a shortage, or the end of a stall.
 func (r *Replica) resetLinkShortage(peer chain.ValidatorIndex) {
-	r.peerHasShortage[peer] = false
-	if r.hasLinkShortage {
+	r.links.peerHasShortage[peer] = false
+	if r.links.hasShortage {
 		r.sendLinkShortage(peer)
 	}
 }
@@ -108,5 +108,5 @@ func (r *Replica) handleLinkShortage(peer transport.PeerID, encoded []byte) {
 		r.penalizePeer(peer, fmt.Errorf("link shortage message: %w", err))
 		return
 	}
-	r.peerHasShortage[peer] = hasShortage
+	r.links.peerHasShortage[peer] = hasShortage
 }

@@ -56,7 +56,7 @@ func (r *Replica) setStandbyMode(isActive bool) {
 	r.standby.isActive, r.deadline = isActive, r.now
 	r.catchUp.SetFollow(isActive)
 	if isActive {
-		if r.certifiedAt = r.now; r.isRunning {
+		if r.follower.certifiedAt = r.now; r.isRunning {
 			r.reloadCore()
 		}
 		r.startCatchUp(r.getProvenCheckpoint())

@@ -47,6 +47,8 @@ type startupQuery struct {
 	nonce uint64
 	// repeatAt is the time of the next query. quorumAt is the start of awaitingRemainingPeers.
 	repeatAt, quorumAt, lastResponseAt time.Duration
+	// relayAt is the time of the next series of relayed queries.
+	relayAt time.Duration
 	// responses holds each peer's first response, or nil. One with HasLostData gives way to the next.
 	responses []*startupResponse
 	// provenEra is the proven era at startupComplete.
@@ -61,7 +63,9 @@ type startupResponse struct {
 }
 
 func (r *Replica) beginStartup() {
-	r.startup = startupQuery{nonce: r.random.Uint64(), repeatAt: r.now, responses: make([]*startupResponse, r.validators.Len())}
+	r.startup = startupQuery{
+		nonce: r.random.Uint64(), repeatAt: r.now, relayAt: r.now + relayInterval, responses: make([]*startupResponse, r.validators.Len()),
+	}
 	if r.isValidator {
 		r.beginReadBarrier()
 	} else {
@@ -137,7 +141,7 @@ func (r *Replica) encodeStartupResponse(validator chain.ValidatorIndex, query *w
 	report := r.signing.BuildReport(r.now, r.config.Timing.IdleRound)
 	return wire.Encode(getEraAfter(r.getDurableCheckpoint()), &wire.StartupResponse{
 		Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold], VoteHeight: r.core.FindHighestVote(),
-		HasLostData: r.hasLostData && !r.hasCaughtUp, HoldsLease: report.HoldsLease, IsStalled: report.IsStalled,
+		HasLostData: r.barrier.hasLostData && !r.recovery.hasCaughtUp, HoldsLease: report.HoldsLease, IsStalled: report.IsStalled,
 		Header: r.findHighestReceivedHeader(validator),
 	})
 }

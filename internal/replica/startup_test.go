@@ -104,8 +104,8 @@ func TestStartupHeightIsTheHighestClaimOfTheLowestQuorum(t *testing.T) {
 	for index, height := range []chain.Height{1 << 60, 0, 25, 1 << 60, 0, 0} {
 		deliverMessage(t, starting, transport.PeerID(index+1), 2, &wire.StartupResponse{Nonce: starting.startup.nonce, FinalHeight: height})
 	}
-	if starting.startupHeight != 25 {
-		t.Errorf("startupHeight is %d, expected 25", starting.startupHeight)
+	if starting.barrier.height != 25 {
+		t.Errorf("startupHeight is %d, expected 25", starting.barrier.height)
 	}
 }
 
@@ -124,8 +124,8 @@ func TestReadBarrierCountsNoValidatorThatHasLostData(t *testing.T) {
 	f := newStartupFixture(t, false)
 	f.deliverResponses(nil, 1, 2)
 	deliverMessage(t, f.Replica, 3, fixtureEra, &wire.StartupResponse{Nonce: f.startup.nonce, HasLostData: true})
-	if f.advanceTime(time.Minute); !f.isReadBarrierUnknown() || f.state != StateCatchingUp {
-		t.Fatalf("the barrier is %d in state %s, expected none", f.startupHeight, f.state)
+	if f.advanceTime(time.Minute); !f.isReadBarrierUnknown() || f.reports.state != StateCatchingUp {
+		t.Fatalf("the barrier is %d in state %s, expected none", f.barrier.height, f.reports.state)
 	}
 	if f.deliverResponses(nil, 3); f.isReadBarrierUnknown() {
 		t.Error("the response of a peer that has caught up does not count")

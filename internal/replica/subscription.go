@@ -61,7 +61,7 @@ type subscriptionState struct {
 
 // isSubscribed reports whether validator gets live broadcasts.
 func (r *Replica) isSubscribed(validator chain.ValidatorIndex) bool {
-	return r.now >= r.pausedUntil[validator] && r.isConnected(validator)
+	return r.now >= r.subscription.pausedUntil[validator] && r.isConnected(validator)
 }
 
 func (r *Replica) handleSubscription(peer transport.PeerID, encoded []byte) {
@@ -70,22 +70,22 @@ func (r *Replica) handleSubscription(peer transport.PeerID, encoded []byte) {
 	switch err := reader.Finish(); {
 	case err != nil:
 		r.penalizePeer(peer, fmt.Errorf("subscription message: %w", err))
-	case int(peer) >= len(r.pausedUntil):
+	case int(peer) >= len(r.subscription.pausedUntil):
 	case isSubscribed:
-		r.pausedUntil[peer] = 0
+		r.subscription.pausedUntil[peer] = 0
 	default:
-		r.pausedUntil[peer] = r.now + pauseDuration
+		r.subscription.pausedUntil[peer] = r.now + pauseDuration
 	}
 }
 
 func (r *Replica) sendSubscription(peer chain.ValidatorIndex) {
-	r.sendEncoded(peer, codec.AppendBool([]byte{kindSubscription}, !r.isPaused))
+	r.sendEncoded(peer, codec.AppendBool([]byte{kindSubscription}, !r.subscription.isPaused))
 }
 
 // resetSubscription follows a new connection, on which both ends start subscribed.
 func (r *Replica) resetSubscription(peer chain.ValidatorIndex) {
-	r.pausedUntil[peer] = 0
-	if r.isPaused {
+	r.subscription.pausedUntil[peer] = 0
+	if r.subscription.isPaused {
 		r.sendSubscription(peer)
 	}
 }
@@ -95,7 +95,7 @@ func (r *Replica) resetSubscription(peer chain.ValidatorIndex) {
 func (r *Replica) reportCertifiedBlock() {
 	switch target := r.catchUp.GetTarget(); {
 	case !r.isRunning || !r.catchUp.IsAssisting():
-	case r.isPaused && getEraAfter(target) > r.era:
+	case r.subscription.isPaused && getEraAfter(target) > r.era:
 		r.adoptCheckpoint(target)
 	default:
 		r.core.HandleCertifiedBlock(r.catchUp.GetProvenCommit())
@@ -104,37 +104,37 @@ func (r *Replica) reportCertifiedBlock() {
 
 func (r *Replica) advanceSubscription() {
 	client := r.catchUp
-	if !r.isCoreBehind {
-		r.behindSince = r.now
+	if !r.subscription.isCoreBehind {
+		r.subscription.behindSince = r.now
 	}
-	isInEarlierEra := client.IsActive() || (!r.isRunning && r.checkpointRequests.CountRequests() != 0)
-	r.isCoreBehind = isInEarlierEra || (r.isRunning && r.core.IsBehind())
-	needsStream := r.isCoreBehind && r.hasReached(r.behindSince+pauseDelay)
-	if r.isCoreBehind || r.isPaused {
-		r.streamNeededAt = r.now
+	isInEarlierEra := client.IsActive() || (!r.isRunning && r.eraChange.checkpointRequests.CountRequests() != 0)
+	r.subscription.isCoreBehind = isInEarlierEra || (r.isRunning && r.core.IsBehind())
+	needsStream := r.subscription.isCoreBehind && r.hasReached(r.subscription.behindSince+pauseDelay)
+	if r.subscription.isCoreBehind || r.subscription.isPaused {
+		r.subscription.streamNeededAt = r.now
 	}
-	r.hasCountedLag = client.IsLagging() && (r.hasCountedLag || (r.outageEndedAt != 0 && r.now < r.outageEndedAt+liveTrialDuration))
+	r.subscription.hasCountedLag = client.IsLagging() && (r.subscription.hasCountedLag || (r.subscription.outageEndedAt != 0 && r.now < r.subscription.outageEndedAt+liveTrialDuration))
 	switch {
 	// A paused validator has until the end of the era to fetch its units.
-	case r.wasAssisted && client.IsLagging() && client.IsChainGrowing() && (!r.isPaused || client.IsActive()):
+	case r.subscription.wasAssisted && client.IsLagging() && client.IsChainGrowing() && (!r.subscription.isPaused || client.IsActive()):
 		r.recordFailedTrial()
-	case !r.isPaused && needsStream && isInEarlierEra && !client.IsRecent():
+	case !r.subscription.isPaused && needsStream && isInEarlierEra && !client.IsRecent():
 		r.setPaused(true)
-	case r.isPaused && (!r.isCoreBehind || r.mustResumeEarly()) && !client.IsLagging() && !client.IsJoinPostponed():
+	case r.subscription.isPaused && (!r.subscription.isCoreBehind || r.mustResumeEarly()) && !client.IsLagging() && !client.IsJoinPostponed():
 		r.setPaused(false)
-	case r.isPaused && r.hasReached(r.announcedAt+pauseRenewalInterval):
+	case r.subscription.isPaused && r.hasReached(r.subscription.announcedAt+pauseRenewalInterval):
 		r.setPaused(true)
 	}
 	if (needsStream && r.isRunning) || client.IsAssisting() {
-		client.AssistCore(!r.isPaused)
-		client.FinishAssistance(r.streamNeededAt + liveTrialDuration)
+		client.AssistCore(!r.subscription.isPaused)
+		client.FinishAssistance(r.subscription.streamNeededAt + liveTrialDuration)
 	}
-	if client.IsAssisting() && r.isRunning && !r.wasAssisted {
+	if client.IsAssisting() && r.isRunning && !r.subscription.wasAssisted {
 		r.deadline = r.now
 	}
-	r.wasAssisted = client.IsAssisting() && r.isRunning
+	r.subscription.wasAssisted = client.IsAssisting() && r.isRunning
 	r.peers.SetPageTime(0)
-	if r.isPaused || (client.IsAssisting() && client.IsChainGrowing()) {
+	if r.subscription.isPaused || (client.IsAssisting() && client.IsChainGrowing()) {
 		r.peers.SetPageTime(client.GetTransferTime())
 	}
 	if client.IsActive() && client.IsJoinPostponed() && r.isStarted() {
@@ -156,28 +156,28 @@ func (r *Replica) recordMessageArrival(peer transport.PeerID) {
 	if !r.isValidatorLink(peer) {
 		return
 	}
-	if r.now >= r.lastMessageAt+minOutageDuration {
-		r.outageEndedAt = r.now
+	if r.now >= r.subscription.lastMessageAt+minOutageDuration {
+		r.subscription.outageEndedAt = r.now
 	}
-	r.lastMessageAt = r.now
+	r.subscription.lastMessageAt = r.now
 }
 
 // recordFailedTrial pauses the broadcasts. The lag after an outage says nothing about the link's capacity.
 func (r *Replica) recordFailedTrial() {
-	if r.hasCountedLag {
-		if !r.isPaused {
+	if r.subscription.hasCountedLag {
+		if !r.subscription.isPaused {
 			r.setPaused(true)
 		}
 		return
 	}
-	r.hasCountedLag = true
-	if r.now > r.announcedAt+maxTrialBackoff/2 {
-		r.failedTrialCount = 0
+	r.subscription.hasCountedLag = true
+	if r.now > r.subscription.announcedAt+maxTrialBackoff/2 {
+		r.subscription.failedTrialCount = 0
 	}
-	r.failedTrialCount++
+	r.subscription.failedTrialCount++
 	r.setPaused(true)
-	if r.failedTrialCount > 1 {
-		backoff := min(minTrialBackoff<<min(r.failedTrialCount-2, 8), maxTrialBackoff)
+	if r.subscription.failedTrialCount > 1 {
+		backoff := min(minTrialBackoff<<min(r.subscription.failedTrialCount-2, 8), maxTrialBackoff)
 		r.catchUp.PostponeJoin(r.now + backoff)
 		r.config.Logger.Warn("the validator cannot keep up with live rounds and follows certified blocks",
 			"retry_after", backoff)
@@ -185,11 +185,11 @@ func (r *Replica) recordFailedTrial() {
 }
 
 func (r *Replica) setPaused(isPaused bool) {
-	if isPaused != r.isPaused {
+	if isPaused != r.subscription.isPaused {
 		r.config.Logger.Info("changed the subscription to live broadcasts", "is_paused", isPaused)
 	}
-	r.isPaused, r.announcedAt = isPaused, r.now
-	for index := range r.pausedUntil {
+	r.subscription.isPaused, r.subscription.announcedAt = isPaused, r.now
+	for index := range r.subscription.pausedUntil {
 		if peer := chain.ValidatorIndex(index); peer != r.self && r.isConnected(peer) {
 			r.sendSubscription(peer)
 		}
@@ -211,7 +211,7 @@ func (r *Replica) estimateLiveBytes(blockBytes int) int {
 func (r *Replica) followStream() {
 	store := r.config.Store
 	certificate := store.GetLatestCertificate()
-	if certificate != nil && certificate != r.certificate {
+	if certificate != nil && certificate != r.follower.certificate {
 		r.recordFailure(store.Sync())
 		r.collectEvidence(certificate.Commit.Height)
 		if r.err != nil {
@@ -231,7 +231,7 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 	if state == StateNoQuorum && r.catchUp.IsAssisting() && r.catchUp.IsChainGrowing() {
 		state, reason = StateCatchingUp, "the other validators finalize blocks whose units have not arrived"
 	}
-	isServing := r.state.IsInService()
+	isServing := r.reports.state.IsInService()
 	switch {
 	case r.isFollower() && r.lacksLoggedBlocks():
 		return StateCatchingUp, "fetching blocks that this node had reported and has lost"
@@ -239,12 +239,12 @@ func (r *Replica) refineState(state State, reason string) (State, string) {
 		return state, reason
 	case !r.catchUp.IsRecent() || !r.isStarted() || r.isBelowStartupHeight():
 	// A peer that responds to polls without a new certificate may be cut off as well.
-	case r.hasReached(r.quorumSeenAt + r.getSilenceLimit()):
+	case r.hasReached(r.participation.quorumSeenAt + r.getSilenceLimit()):
 	// Service starts at a lower lag than the one at which it ends.
 	case r.catchUp.IsJoinPostponed() && (isServing || r.catchUp.IsCaughtUp()):
 		return StateObserving, "the validator cannot keep up with live rounds, so it follows certified blocks"
 	case isServing:
-		return r.state, r.reason
+		return r.reports.state, r.reports.reason
 	}
 	return StateCatchingUp, cmp.Or(r.catchUp.DescribeObstacle(), reason)
 }

@@ -22,7 +22,7 @@ func (h host) ListLeaseRequests() []*chain.LeaseRequest { return h.leaseRequests
 
 // HasPending also counts the entries that BuildPayload has just taken from the pool.
 func (h host) HasPending() bool {
-	hasBuilt := h.built != nil && h.builtRound == h.core.GetRound() && len(h.built.GetBytes()) != 0
+	hasBuilt := h.payloads.built != nil && h.payloads.builtRound == h.core.GetRound() && len(h.payloads.built.GetBytes()) != 0
 	return hasBuilt || h.config.Application.HasPending()
 }
 
@@ -33,7 +33,7 @@ func (h host) IsConnected(validator chain.ValidatorIndex) bool { return h.isConn
 func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 	var unchecked []*payloadEntry
 	hasProgress := false
-	r.missingPayloads = r.missingPayloads[:0]
+	r.payloads.missing = r.payloads.missing[:0]
 	for _, block := range tasks.Payloads {
 		if entry := r.acquirePayload(block); entry.needsCheck() {
 			unchecked = append(unchecked, entry)
@@ -57,7 +57,7 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 		// A proposal attests nothing, so the leader speculates after its broadcast.
 		r.preparePayload()
 		return false
-	case len(tasks.SpeculativeBlocks) != 0 && mayExecute && r.hasReached(r.speculateAt):
+	case len(tasks.SpeculativeBlocks) != 0 && mayExecute && r.hasReached(r.jobs.speculateAt):
 		r.startSpeculation(tasks.SpeculativeBlocks)
 	default:
 		return false
@@ -73,7 +73,7 @@ func (r *Replica) startPayloadChecks(entries []*payloadEntry) {
 		}
 	}, func() {
 		// Validators that share the core are about to confirm the same block.
-		r.speculateAt = r.now + r.estimator.GetEstimate()/4
+		r.jobs.speculateAt = r.now + r.estimator.GetEstimate()/4
 		for _, check := range checks {
 			r.completeCheck(check)
 			r.core.HandlePayload(r.core.GetDAG().FindBlock(check.entry.header.ID), check.entry.payload != nil)
@@ -82,7 +82,7 @@ func (r *Replica) startPayloadChecks(entries []*payloadEntry) {
 }
 
 func (r *Replica) startExecution(block *dag.Block) {
-	payload := r.payloads[block.ID].payload
+	payload := r.payloads.entries[block.ID].payload
 	var commit chain.Commit
 	var err error
 	r.startJob(StageExecute, func() { commit, err = r.executeBlock(block, payload) }, func() {
@@ -135,7 +135,7 @@ func (r *Replica) recoverExecution() {
 		if r.err != nil || !r.loadPayload(block) {
 			return
 		}
-		_, err := r.executeBlock(block, r.payloads[block.ID].payload)
+		_, err := r.executeBlock(block, r.payloads.entries[block.ID].payload)
 		r.recordFailure(err)
 		r.releasePayloads(block.Height)
 	}
@@ -158,7 +158,7 @@ func (r *Replica) listUnexecutedPayloads(head *dag.Block) (payloads []applicatio
 		return nil
 	}
 	for _, block := range head.ListAbove(executed.Height) {
-		if entry := r.payloads[block.ID]; entry != nil && entry.payload != nil {
+		if entry := r.payloads.entries[block.ID]; entry != nil && entry.payload != nil {
 			payloads = append(payloads, entry.payload)
 		}
 	}
@@ -182,14 +182,14 @@ func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
 		// An empty byte string is a valid payload by contract.
 		payload, err := r.config.Application.DecodePayload(nil)
 		r.recordFailure(err)
-		r.built, r.builtRound = payload, request.Round
+		r.payloads.built, r.payloads.builtRound = payload, request.Round
 		return nil
 	}
 	payload, invalidForwarders := r.config.Application.BuildPayload(r.listEffectivePayloads(request.Parent), maxBytes)
 	for _, peer := range invalidForwarders {
 		r.penalizePeer(peer, fmt.Errorf("%w: forwarded entry with a bad signature", chain.ErrInvalid))
 	}
-	r.built, r.builtRound = payload, request.Round
+	r.payloads.built, r.payloads.builtRound = payload, request.Round
 	return payload.GetBytes()
 }
 

@@ -18,15 +18,15 @@ const (
 // A validator that has lost data catches up with certificates that lack its own weight, and so prove lower
 // thresholds than it had reported. It fetches the peers' heavier certificates before it reports new heights.
 type thresholdRecoveryState struct {
-	// thresholdRecoveryHeight is the final height at the first request. thresholdRecoveryDeadline is 0 before it.
-	thresholdRecoveryHeight   chain.Height
-	thresholdRecoveryDeadline time.Duration
-	// isThresholdRecoveryDone is set no later than hasCaughtUp, and is never cleared.
-	isThresholdRecoveryDone bool
+	// height is the final height at the first request. deadline is 0 before it.
+	height   chain.Height
+	deadline time.Duration
+	// isDone is set no later than hasCaughtUp, and is never cleared.
+	isDone bool
 }
 
 func (r *Replica) needsThresholdRecovery() bool {
-	return r.isValidator && r.hasLostHeights && r.hasLostData && !r.isThresholdRecoveryDone
+	return r.isValidator && r.recovery.hasLostHeights && r.barrier.hasLostData && !r.recovery.thresholds.isDone
 }
 
 // isReportDelayed reports whether the listener must not get new final heights yet.
@@ -36,19 +36,19 @@ func (r *Replica) isReportDelayed() bool {
 
 // recoverThresholds requests heavier certificates once state is that of a current node, and returns StateCatchingUp meanwhile.
 func (r *Replica) recoverThresholds(state State, reason string) (State, string) {
-	if r.isThresholdRecoveryDone || (r.thresholdRecoveryDeadline == 0 && !r.isCaughtUp(state)) {
+	if r.recovery.thresholds.isDone || (r.recovery.thresholds.deadline == 0 && !r.isCaughtUp(state)) {
 		return state, reason
 	}
-	if r.thresholdRecoveryDeadline == 0 {
-		r.thresholdRecoveryHeight, r.thresholdRecoveryDeadline = r.getDurableHeight(1), r.now+thresholdRecoveryTimeout
+	if r.recovery.thresholds.deadline == 0 {
+		r.recovery.thresholds.height, r.recovery.thresholds.deadline = r.getDurableHeight(1), r.now+thresholdRecoveryTimeout
 	}
 	if !r.needsThresholdRecovery() || state == StateHalted ||
-		r.getDurableHeight(chain.MaxThreshold) >= r.thresholdRecoveryHeight || r.hasReached(r.thresholdRecoveryDeadline) {
-		r.isThresholdRecoveryDone = true
+		r.getDurableHeight(chain.MaxThreshold) >= r.recovery.thresholds.height || r.hasReached(r.recovery.thresholds.deadline) {
+		r.recovery.thresholds.isDone = true
 		return state, reason
 	}
-	if r.job == nil && r.log != nil {
-		r.fetchCertificatesUpTo(r.thresholdRecoveryHeight, thresholdRecoveryInterval)
+	if r.jobs.running == nil && r.log != nil {
+		r.fetchCertificatesUpTo(r.recovery.thresholds.height, thresholdRecoveryInterval)
 	}
 	return StateCatchingUp, "fetching the certificates of the thresholds that this validator may have reported before it lost data"
 }

@@ -36,10 +36,10 @@ func newTopologyState(validatorCount int) topologyState {
 }
 
 func (r *Replica) measureDistances() {
-	if r.now < r.nextMeasurementTime {
+	if r.now < r.distances.nextMeasurementTime {
 		return
 	}
-	r.nextMeasurementTime = r.now + distanceMeasurementInterval
+	r.distances.nextMeasurementTime = r.now + distanceMeasurementInterval
 	distances := make(broadcast.Distances, r.validators.Len())
 	for index := range distances {
 		distances[index] = broadcast.UnknownDistance
@@ -50,14 +50,14 @@ func (r *Replica) measureDistances() {
 	if distances.IsLocal() {
 		distances = nil
 	}
-	r.topology[r.self] = distances
+	r.distances.topology[r.self] = distances
 }
 
 // announceDistances precedes a unit for collector, so that both travel in one packet.
 func (r *Replica) announceDistances(collector chain.ValidatorIndex) {
 	r.measureDistances()
-	if distances := r.topology[r.self]; distances != nil && r.now >= r.nextAnnouncementTimes[collector] {
-		r.nextAnnouncementTimes[collector] = r.now + distanceAnnouncementInterval
+	if distances := r.distances.topology[r.self]; distances != nil && r.now >= r.distances.nextAnnouncementTimes[collector] {
+		r.distances.nextAnnouncementTimes[collector] = r.now + distanceAnnouncementInterval
 		r.sendEncoded(collector, append([]byte{kindDistances}, distances...))
 	}
 }
@@ -68,6 +68,6 @@ func (r *Replica) handleDistances(peer transport.PeerID, distances broadcast.Dis
 		r.penalizePeer(peer, fmt.Errorf("%w: %d distances, expected %d", codec.ErrMalformed, len(distances), count))
 	// A process may send them before it learns that it is a standby.
 	case int(peer) < count:
-		r.topology[peer] = distances
+		r.distances.topology[peer] = distances
 	}
 }

@@ -53,7 +53,7 @@ func (d *drainState) computeBacklogBytes(now time.Duration, unsentBytes int, rou
 
 func (r *Replica) measureBacklogBytes(peer transport.PeerID) int {
 	roundTrip, _ := r.config.Connections.MeasureRoundTrip(peer)
-	return r.computeBacklogBytes(r.now, r.config.Transport.GetUnsentBytes(peer), roundTrip)
+	return r.payloads.drain.computeBacklogBytes(r.now, r.config.Transport.GetUnsentBytes(peer), roundTrip)
 }
 
 // limitPayloadToUplink returns the part of maxBytes that the next own payload may use, which is 0 during a drain.
@@ -67,7 +67,7 @@ func (r *Replica) limitPayloadToUplink(maxBytes int) int {
 			backlogBytesByPeer[transport.PeerID(peer)] = r.measureBacklogBytes(transport.PeerID(peer))
 		}
 	}
-	return r.advanceDrain(r.now, backlogBytesByPeer, maxBytes)
+	return r.payloads.drain.advanceDrain(r.now, backlogBytesByPeer, maxBytes)
 }
 
 // advanceDrain starts or ends a drain, and returns the part of maxBytes that a payload may use at now.

@@ -19,7 +19,9 @@ type trackerFixture struct {
 	hasNoBlockTimes        bool
 }
 
-func newTrackerFixture() *trackerFixture { return &trackerFixture{Tracker: NewTracker(blockInterval, 300)} }
+func newTrackerFixture() *trackerFixture {
+	return &trackerFixture{Tracker: NewTracker(blockInterval, 300)}
+}
 
 func (f *trackerFixture) getWallTime() chain.Timestamp {
 	return testkit.StartTime.Add(f.now + f.clockError)
