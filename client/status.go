@@ -8,7 +8,7 @@ import (
 
 // NodeStatus describes a node's state and, if it is not finalizing, the cause.
 type NodeStatus struct {
-	// State is voting, observing, catching_up, no_quorum or halted.
+	// State is voting, observing, catching_up, no_quorum, upgrade_required or halted.
 	State string
 	// Reason is a sentence that says why the node is not finalizing or not voting, or empty.
 	Reason string
@@ -24,6 +24,10 @@ type NodeStatus struct {
 	ValidatorIndex ValidatorIndex
 	// IsVoting is set in the state voting, and in catching_up if the validator signs units and only FinalizedHeight may be outdated.
 	IsVoting bool
+	// SigningRole is holder, resumed, requesting, standby, needs_override or duplicate, and empty on an observer.
+	SigningRole string
+	// HasSecondProcess is set if validators report another process with this node's key.
+	HasSecondProcess bool
 	// IsArchive is set on a node that prunes no block.
 	IsArchive bool
 
@@ -35,6 +39,8 @@ type NodeStatus struct {
 	Threshold Percent
 	// FinalizedHeight is the highest block that is final at Threshold.
 	FinalizedHeight Height
+	// FinalizedTime is the time of that block. It is zero if the block has none.
+	FinalizedTime time.Time
 	// EarliestHeight is the height from which the node holds every block.
 	EarliestHeight Height
 	// SinceLastFinal is the time since FinalizedHeight last grew, or since the node started.
@@ -106,8 +112,9 @@ func exportStatus(status *api.NodeStatus) NodeStatus {
 		State: status.State, IsVoting: status.IsVoting || status.State == "voting", Reason: status.Reason, Version: status.Version,
 		ChainID: status.ChainID, PublicKey: status.PublicKey,
 		IsValidator: status.IsValidator, ValidatorIndex: status.ValidatorIndex, IsArchive: status.IsArchive,
+		SigningRole: status.SigningRole, HasSecondProcess: status.HasSecondProcess,
 		Era: status.Era, Round: status.Round, Threshold: status.Threshold,
-		FinalizedHeight: status.FinalizedHeight, EarliestHeight: status.EarliestHeight,
+		FinalizedHeight: status.FinalizedHeight, FinalizedTime: exportTime(status.FinalizedTime), EarliestHeight: status.EarliestHeight,
 		SinceLastFinal: status.SinceLastFinal, PendingCount: status.PendingCount,
 		ReachableWeight: status.ReachableWeight, QuorumWeight: status.QuorumWeight, TotalWeight: status.TotalWeight,
 		MissingValidators: status.MissingValidators,

@@ -74,8 +74,7 @@ const (
 
 // The domains of package freshness.
 const (
-	DomainFreshness Domain = iota + 32
-	DomainFreshnessNonces
+	DomainFreshnessNonces Domain = iota + 33
 	DomainReadIndex
 )
 

@@ -36,6 +36,9 @@ type statusOutput struct {
 	MissingValidators []client.ValidatorIndex `json:"missing_validators"`
 	CatchUp           *catchUpOutput          `json:"catch_up,omitempty"`
 	ValidatorIndex    *client.ValidatorIndex  `json:"validator_index,omitempty"`
+	SigningRole       string                  `json:"signing_role,omitempty"`
+	HasSecondProcess  bool                    `json:"has_second_process"`
+	FinalizedTime     time.Time               `json:"finalized_time,omitzero"`
 	IsArchive         bool                    `json:"is_archive"`
 	PublicKey         client.Address          `json:"public_key"`
 	ChainID           client.Hash             `json:"chain_id"`
@@ -56,6 +59,7 @@ func buildStatusOutput(status client.NodeStatus) statusOutput {
 		Reason: status.Reason, ThresholdPercent: status.Threshold, SinceLastFinalMs: status.SinceLastFinal.Milliseconds(), PendingCount: status.PendingCount,
 		ReachableWeight: uint64(status.ReachableWeight), QuorumWeight: uint64(status.QuorumWeight), TotalWeight: uint64(status.TotalWeight),
 		MissingValidators: status.MissingValidators, CatchUp: (*catchUpOutput)(status.CatchUp),
+		SigningRole: status.SigningRole, HasSecondProcess: status.HasSecondProcess, FinalizedTime: status.FinalizedTime,
 		IsArchive: status.IsArchive, PublicKey: status.PublicKey, ChainID: status.ChainID, Version: status.Version,
 	}
 	if status.IsValidator {
@@ -91,6 +95,9 @@ func formatValidators(indexes []client.ValidatorIndex, peers []client.Peer) stri
 // describeProgress returns the rows that explain whether and why a node finalizes.
 func describeProgress(status client.NodeStatus, peers []client.Peer) []string {
 	rows := []string{"state\t" + status.State}
+	if status.SigningRole != "" {
+		rows = append(rows, "signing\t"+status.SigningRole)
+	}
 	if status.Reason != "" {
 		rows = append(rows, "reason\t"+status.Reason)
 	}
@@ -123,6 +130,8 @@ func waitForVoting(ctx context.Context, inspector *client.Inspector) error {
 			return errors.New("the node is an observer, which never votes")
 		case status.State == "halted":
 			return fmt.Errorf("the validator is halted: %s", status.Reason)
+		case status.State == "upgrade_required":
+			return fmt.Errorf("the validator needs an upgrade: %s", status.Reason)
 		default:
 			cause = fmt.Errorf("%s: %s", status.State, status.Reason)
 		}

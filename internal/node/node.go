@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -106,6 +107,8 @@ type node struct {
 	profiler      *stageProfiler
 	events        eventLog
 	inspector     inspector
+	// statusCommit is the last commit whose time a status has named.
+	statusCommit atomic.Pointer[chain.Commit]
 	// pendingSignal wakes the loop when the pool becomes non-empty or a read needs a confirmation.
 	pendingSignal chan struct{}
 	genesisJSON   []byte

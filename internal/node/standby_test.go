@@ -53,6 +53,13 @@ func TestBothProcessesOfAKeyReportTheirRoleAndEachOther(t *testing.T) {
 	holder.waitForRole(t, "holder", 1)
 	standby.waitForMetricsPage(t, "/readyz", http.StatusOK, "observing")
 	standby.waitForMetricsPage(t, "/readyz/voting", http.StatusServiceUnavailable, "a second process runs with this validator's key")
+	for role, process := range map[string]*testNode{"holder": holder, "standby": standby} {
+		status, err := process.newClient(t, "http", nil).GetStatus(t.Context())
+		if err != nil || status.SigningRole != role || !status.HasSecondProcess || status.FinalizedTime.IsZero() {
+			t.Errorf("the %s has status %+v and error %v", role, status, err)
+		}
+		waitForResponse(t, http.DefaultClient, "http://"+process.settings.API.ListenAddress, http.StatusOK, `"signing-role">`+role)
+	}
 	requireFinalTransfer(t, standby.newClient(t, "http", nil), standby.key)
 	nodes[1].waitForRole(t, "holder", 0)
 

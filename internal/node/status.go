@@ -133,6 +133,7 @@ func getQuorumWeight(validators *chain.ValidatorSet) chain.Weight {
 // GetStatus implements api.NodeBackend.
 func (n *node) GetStatus() api.NodeStatus {
 	status, _ := n.buildStatus()
+	status.FinalizedTime = n.readBlockTime(status.FinalizedHeight)
 	return status
 }
 
@@ -150,6 +151,7 @@ func (n *node) buildStatus() (api.NodeStatus, replica.State) {
 		FinalizedHeight: n.payments.GetFinalHeight(n.events.threshold), EarliestHeight: n.store.GetEarliestHeight(), SinceLastFinal: time.Since(lastFinalTime),
 		ReachableWeight: reach.reachableWeight, QuorumWeight: getQuorumWeight(validators), TotalWeight: validators.TotalWeight, MissingValidators: reach.missing,
 	}
+	status.SigningRole, status.HasSecondProcess = string(current.status.Lease.Role), n.mesh.HasSecondProcess()
 	pool := n.payments.GetStats().Pool
 	status.PendingCount = pool.QueuedCount
 	if current.status.IsCatchUpActive && current.status.State == replica.StateCatchingUp {
@@ -179,6 +181,18 @@ func (n *node) buildStatus() (api.NodeStatus, replica.State) {
 		return status, replica.StateVoting
 	}
 	return status, replica.State(status.State)
+}
+
+// readBlockTime returns 0 unless the node holds the block at height. Repeated calls read that block once.
+func (n *node) readBlockTime(height chain.Height) chain.Timestamp {
+	if cached := n.statusCommit.Load(); cached != nil && cached.Height == height {
+		return cached.Time
+	}
+	commit, err := n.store.ReadCommit(height)
+	if err == nil {
+		n.statusCommit.Store(&commit)
+	}
+	return commit.Time
 }
 
 // reportLostHeight changes a ready status to StateCatchingUp if its FinalizedHeight is below lostHeight.
@@ -237,7 +251,7 @@ func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mes
 	if !current.status.State.IsInService() {
 		causes = append(causes, n.describeVersions()...)
 	}
-	if n.mesh.HasSecondProcess() {
+	if status.HasSecondProcess {
 		causes = append(causes, "a second process runs with this validator's key, and only the holder of its lease signs")
 	}
 	return causes

@@ -3,6 +3,9 @@ package mesh
 import (
 	"errors"
 	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -19,6 +22,7 @@ func (f *fixture) startProcess(identity transport.Identity) *Mesh {
 	process, err := New(config)
 	testutil.RequireNoError(f.t, err)
 	process.timing.secondDialerDelay, process.timing.minBackoff = 0, process.timing.minSleep
+	process.timing.maxBackoff = 200 * time.Millisecond
 	process.SetIdentity(identity)
 	process.Start()
 	f.t.Cleanup(process.Close)
@@ -31,7 +35,9 @@ func startStandbyPeers(t *testing.T, holder transport.Identity) (f *fixture, pee
 	for index := 1; index < 3; index++ {
 		config := f.buildConfig(index)
 		config.Dial = refuseDialsOf(f.addresses[0].HostPort)
-		peers = append(peers, f.startMesh(config))
+		started := f.startMesh(config)
+		started.peers[0].handshakeLimiter.SetLimit(rate.Inf)
+		peers = append(peers, started)
 	}
 	setLeaseHolder(peers, holder)
 	return f, peers

@@ -57,8 +57,8 @@ type DataBackend interface {
 	// ProveEnclosingStates proves address in the nearest provable states at or below and at or above
 	// height, which must be final. earlier is zero if there is none. Heights above 0 take an archive.
 	ProveEnclosingStates(ctx context.Context, address chain.PublicKey, height chain.Height) (earlier, later AccountProof, err error)
-	// WaitForNewBlocks returns once the node has shown that it follows the chain, by finalizing
-	// further blocks. A node that cannot finalize returns an *UnavailableError.
+	// WaitForNewBlocks returns once the node holds every transfer that was final at the call.
+	// A node that cannot show that returns an *UnavailableError.
 	WaitForNewBlocks(ctx context.Context) error
 	// ListAccountTransfers returns one page of the finalized transfers that an
 	// account sent or received, oldest first. A node without that index returns an

@@ -138,9 +138,9 @@ func classifyValidator(status *api.NodeStatus, view consensus.ValidatorView) val
 		return stateBanned
 	case view.IsEquivocator:
 		return stateEquivocator
-	case status.State == "catching_up" || status.State == "halted":
+	case status.State == "catching_up" || status.State == "halted" || status.State == "upgrade_required":
 		return stateUnknown
-	case !status.IsValidator && (!view.IsActive || status.State != "observing"):
+	case (!status.IsValidator || status.SigningRole == "standby") && (!view.IsActive || status.State != "observing"):
 		return stateUnknown
 	case view.IsActive:
 		return stateLive
