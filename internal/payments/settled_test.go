@@ -87,8 +87,8 @@ func TestTransferOfAMissingBlockIsNeverCalledExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newTestNode(t, false)
 		sent := node.appendPayments(5)
-		node.forgetExpiry()
 		node.damageBlock(3)
+		node.forgetExpiry()
 		if _, err := node.ReadBlock(t.Context(), 3, 33, true); err == nil {
 			t.Fatal("the damaged block is readable")
 		}

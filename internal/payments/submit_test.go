@@ -245,6 +245,8 @@ func checkConcurrentClients(t *testing.T) {
 func BenchmarkSubmitToFinal(b *testing.B) {
 	const blockSize = 2000
 	node := newStartedNode(b)
+	// The payload window needs a recent block.
+	node.appendTransfers(pooltest.NewSequence(blockSize, 0, blockSize)...)
 	b.ReportAllocs()
 	var paymentID uint64
 	for ; b.Loop(); paymentID++ {

@@ -32,15 +32,19 @@ One core of a shared Intel Xeon VM, with a verifier that is nearly free. The ver
 | `EntryNode`: admit, forward, remove | 3.35, 3.38, 3.39 µs; 3.1 allocations; 1,322 B | 2.20, 2.44, 2.48 µs; 2.0 allocations; 727 B |
 | `Leader`: 300 batches, cold caches | 2.04, 2.09, 2.14 µs; 0.18 allocations; 1,014 B | 2.46, 2.74, 2.77 µs; 0.18 allocations; 1,216 B |
 | `Refusal` | 0.87, 1.02, 1.02 µs; 317 B | 0.88, 1.06, 1.11 µs; 89 B |
-SERVICE_ROW
+| `SubmitToFinal`: one node admits, proposes, executes, stores, indexes and reports | 7.10, 7.36, 7.72 µs; 5.2 allocations; 3,944 B | 9.25, 9.26, 9.54 µs; 4.1 allocations; 3,336 B |
 | forwarded bytes | 144 | about 140 without a reference |
 | request bytes on a stream | 144 | 193 |
 
 The leader's extra 0.6 µs is mostly the look-up in the replay set: 0.5 µs of cache misses in a profile. Only the leader of a round pays it.
+The replay set also explains the extra 2 µs of `SubmitToFinal`: three look-ups and one insertion take 22% of its profile. All its ids expire in one second, which is the largest bucket.
 At 65,000 transfers/s, one entry node for all of them spends 16% of a core in the pool, beside the signature checks.
 
 In the model of 300 pools at 60,000/s and 45 µs per transfer, throughput is equal (19,340 and 19,370/s), as are the median (2.2 s) and the maximum (11.8 and 11.9 s).
 The 99th percentile rose from 4.0 to 4.9 s. That is one run of each on different random traffic, and the cause is not known.
+
+On a devnet of 4 validators and an archive that shared 3 cores with the sender, 50,000 equal payouts of one key, sent as JSON in 8 parallel sequences to all nodes, were final in 1.6 s
+and credited exactly once (one run, no faults). One sequence, and `transfer`, `account` and `blocks --follow`, went through nginx 1.31 with only `proxy_pass` set.
 
 ## Wrong guesses
 
