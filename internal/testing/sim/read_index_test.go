@@ -76,16 +76,24 @@ func (d statementDropper) HandleMessage(now time.Duration, peer transport.PeerID
 	return d.Process.HandleMessage(now, peer, encoded)
 }
 
-func TestConfirmedReadsFollowFinalTransfers(t *testing.T) { checkContinuousReads(t, false) }
+func TestConfirmedReadsFollowFinalTransfers(t *testing.T) {
+	checkContinuousReads(t, GenerateScenario, false)
+}
 
-func TestCitationsConfirmReadsWithoutStatements(t *testing.T) { checkContinuousReads(t, true) }
+func TestConfirmedReadsFollowFinalTransfersAcrossFailovers(t *testing.T) {
+	checkContinuousReads(t, GenerateFailover, false)
+}
 
-func checkContinuousReads(t *testing.T, dropsStatements bool) {
+func TestCitationsConfirmReadsWithoutStatements(t *testing.T) {
+	checkContinuousReads(t, GenerateScenario, true)
+}
+
+func checkContinuousReads(t *testing.T, generate func(seed uint64, validatorCount int) *Scenario, dropsStatements bool) {
 	t.Parallel()
 	laggingReadCount := 0
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			scenario, checker := GenerateScenario(seed, 7), &readChecker{t: t, dropsStatements: dropsStatements}
+			scenario, checker := generate(seed, 7), &readChecker{t: t, dropsStatements: dropsStatements}
 			scenario.script = func(r *run) {
 				for _, reader := range r.nodes {
 					if reader.isHonest() {
