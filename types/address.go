@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -60,6 +61,17 @@ func ParseAddress(chainID Hash, text string) (PublicKey, error) {
 		return PublicKey{}, errors.New("invalid address: its data is not a key of 32 bytes with zeros as padding")
 	}
 	return PublicKey(decoded), nil
+}
+
+// ParseAddressOfAnyNetwork is ParseAddress for the accounts of a genesis, whose chain id is not known yet.
+func ParseAddressOfAnyNetwork(text string) (PublicKey, error) {
+	if prefix, symbols, err := decodeBech32m(text); err == nil && len(text) == AddressLength && strings.HasPrefix(prefix, addressPrefixStart) {
+		text = encodeBech32m(addressPrefixStart, symbols)
+	} else if !hasAddressLength(text) && validatePrintableASCII(text) == nil {
+		return PublicKey{}, fmt.Errorf("invalid address: it has %d characters, expected %d or %d that start with %s",
+			len(text), AddressLength-prefixSymbolCount, AddressLength, addressPrefixStart)
+	}
+	return ParseAddress(Hash{}, text)
 }
 
 func hasAddressLength(text string) bool {

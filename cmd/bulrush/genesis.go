@@ -86,7 +86,7 @@ func newBuildCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "build --chain NAME --accounts FILE --out DIR REGISTRATION...", Short: "Build a genesis from registrations and an account list", Args: cobra.MinimumNArgs(1),
 		Long: "Writes DIR/genesis.json and DIR/accounts.bin. Each build has another chain id. Validators are numbered in the order of the arguments.\n" +
-			"The account list is a CSV file with the columns address (hex) and balance (digits only),\n" +
+			"The account list is a CSV file with the columns address (of any network, or hex) and balance (digits only),\n" +
 			"or a file from bulrush export, whose totals are checked and which needs --commit-hash.",
 	}
 	chainName := addRequiredFlag(command, "chain", "the name of the new chain")

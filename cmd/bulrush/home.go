@@ -16,10 +16,11 @@ import (
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 func newKeygenCommand() *cobra.Command {
-	command := &cobra.Command{Use: "keygen --out FILE", Short: "Create a validator or account key and print its public key, which is the address", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "keygen --out FILE", Short: "Create a validator or account key and print its address, which is valid on every network", Args: cobra.NoArgs}
 	path := addRequiredFlag(command, "out", "the key file to create; an existing file is never replaced")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := fileio.CreateDirectory(filepath.Dir(*path), 0o700); err != nil {
@@ -29,7 +30,7 @@ func newKeygenCommand() *cobra.Command {
 		if err := key.Save(*path); err != nil {
 			return err
 		}
-		fmt.Fprintln(command.OutOrStdout(), key.GetPublicKey())
+		fmt.Fprintln(command.OutOrStdout(), types.FormatPortableAddress(key.GetPublicKey()))
 		return nil
 	}
 	return command

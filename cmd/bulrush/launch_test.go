@@ -118,16 +118,17 @@ func TestValidatorChangesAddress(t *testing.T) {
 func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 	w := newWorkspace(t)
 	processes, payer, payee := w.launchFundedNetwork()
-	w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
-	// The payer is left below the minimum balance.
-	w.requireTransfer(w.getURL(0), "payer.key", payee, initialBalance-5001)
+	const pay = "transfer --node %s --key payer.key --to %s --amount 5000 --payment-file payment.json --timeout %s"
+	w.runCommand(pay, w.getURL(0), payee, testTimeout)
+	// After two fees, the payer is left below the minimum balance.
+	w.requireTransfer(w.getURL(0), "payer.key", payee, initialBalance-5003)
 	w.waitForBalance(w.getURL(1), payer, 1)
 	for _, index := range []int{2, 3} {
 		w.killProcess(processes[index])
 		testutil.RequireNoError(t, os.RemoveAll(w.getPath(getHome("first", index))))
 	}
 	w.waitForStatus(w.getURL(0), "no_quorum", 0)
-	w.requireFailure("no_quorum", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0 --timeout %s",
+	w.requireFailure("no_quorum", "transfer --node %s --key payee.key --to %s --amount 1 --timeout %s",
 		w.getURL(0), payer, w.loadProbe.SelectTimeout(3*time.Second, 30*time.Second))
 	w.requireFailure("in use by another process", "export --home first-0 --out export-0.csv")
 	w.stopProcess(processes[0])
@@ -147,8 +148,9 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 
 	stated := regexp.MustCompile(`height=(\d+) commit_hash=(\w+)`).FindStringSubmatch(origin)
 	w.launchNetwork("second", "export-0.csv --commit-hash "+stated[2], 0, 1, 4, 5)
-	w.waitForBalance(w.getURL(4), payee, initialBalance-1)
-	w.requireFailure("the genesis is an export", "transfer --node %s --key payee.key --to %s --amount 1 --nonce 0 --nonce-file new.nonces", w.getURL(5), payer)
+	w.waitForBalance(w.getURL(4), payee, initialBalance-3)
+	// A rerun of a payment of the exported chain must not pay again.
+	w.requireFailure("chain", pay, w.getURL(5), payee, testTimeout)
 	w.requireTransfer(w.getURL(5), "payee.key", payer, 40)
 	w.waitForBalance(w.getURL(0), payer, 41)
 

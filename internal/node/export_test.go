@@ -28,8 +28,8 @@ func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
 		testutil.RequireNoError(t, os.CopyFS(path, os.DirFS(filepath.Join(backup, name))))
 	}
 	summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
-	if err != nil || summary.Height < result.Height || summary.Accounts.Count != 2 {
-		t.Errorf("export has height %d, %d accounts and error %v, expected the account created at height %d", summary.Height, summary.Accounts.Count, err, result.Height)
+	if err != nil || summary.Height < result.Height || summary.Accounts.Count != 3 {
+		t.Errorf("export has height %d, %d accounts and error %v, expected the payer, the treasury and the account created at height %d", summary.Height, summary.Accounts.Count, err, result.Height)
 	}
 }
 

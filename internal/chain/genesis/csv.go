@@ -11,9 +11,11 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 )
 
 // addressPattern keeps an account above the header from being skipped as a title.
-var addressPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}`)
+var addressPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}|(?i:br[0-9a-z]{59})`)
 
 // digitGroupPattern matches what follows the first comma of 6,000, 1,000.00 and 1,00,000.
 var digitGroupPattern = regexp.MustCompile(`^([0-9]{2},)*[0-9]{3}([^0-9-]|$)`)
@@ -203,7 +205,7 @@ func (l accountListLayout) parseRow(row []string) (account Account, err error) {
 		return account, fmt.Errorf("%s,%s may be one balance; write balances without thousands separators, or remove the column after %s",
 			balance, row[next], balanceColumn)
 	}
-	if err := account.Address.UnmarshalText([]byte(strings.TrimPrefix(strings.ToLower(address), "0x"))); err != nil {
+	if account.Address, err = parseAddress(address); err != nil {
 		return account, fmt.Errorf("address %.80q: %w", address, err)
 	}
 	if !l.isExport && sigverify.IsSmallOrder(account.Address) {
@@ -214,6 +216,16 @@ func (l accountListLayout) parseRow(row []string) (account Account, err error) {
 		return account, fmt.Errorf("balance %.40q is not a whole number from 0 to %d written with digits only", balance, uint64(transfer.MaxAmount))
 	}
 	return account, nil
+}
+
+// parseAddress accepts an address of any network, and a public key in hex.
+func parseAddress(text string) (key chain.PublicKey, err error) {
+	lowerCase := strings.ToLower(text)
+	if strings.HasPrefix(lowerCase, "br") {
+		return types.ParseAddressOfAnyNetwork(text)
+	}
+	err = key.UnmarshalText([]byte(strings.TrimPrefix(lowerCase, "0x")))
+	return key, err
 }
 
 // writeAccountList writes accounts as a plain list.

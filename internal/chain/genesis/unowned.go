@@ -9,9 +9,10 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
-// UnownedAddresses counts the addresses that no key can have.
+// UnownedAddresses counts the addresses that no key can have, other than the treasury.
 type UnownedAddresses struct {
 	Count int
 	// Example describes one of them.
@@ -48,7 +49,7 @@ func (u *UnownedAddresses) ScanAccounts(accounts AccountSequence) AccountSequenc
 
 func (u *UnownedAddresses) countAddresses(addresses []chain.PublicKey) {
 	for _, address := range addresses {
-		if err := sigverify.ValidatePublicKey(address); err != nil {
+		if err := sigverify.ValidatePublicKey(address); err != nil && address != transfer.TreasuryAddress {
 			u.mutex.Lock()
 			u.Count, u.Example = u.Count+1, cmp.Or(u.Example, err)
 			u.mutex.Unlock()
