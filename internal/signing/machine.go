@@ -189,6 +189,7 @@ func (m *Machine) EnterEra(now time.Duration, start *chain.EraStart) {
 	lease := m.getLease()
 	if lease.FirstEra != previous.FirstEra {
 		m.request, m.holderActivity = nil, observation{now, max(m.progress.height, start.Commit.Height)}
+		m.timers.firstUnit = timer(now + firstUnitTimeout)
 	}
 	if home := (Home{ID: m.home.ID}); m.home.isNamedBy(lease) && m.home != home {
 		m.home, m.output.Home = home, &m.home
@@ -300,7 +301,9 @@ func (m *Machine) advanceWithoutLease(now time.Duration, isDisplaced bool) {
 
 // isHolderSilent needs both limits: blocks can take milliseconds, and in a stall every validator is silent.
 func (m *Machine) isHolderSilent(now time.Duration) bool {
-	return now >= m.holderActivity.time+silenceTimeout && m.progress.height >= m.holderActivity.height+silenceBlockCount
+	hasBegun := m.foreignUnit != nil && m.foreignUnit.era >= m.getLease().FirstEra
+	return (hasBegun || m.timers.firstUnit.hasExpired(now)) &&
+		now >= m.holderActivity.time+silenceTimeout && m.progress.height >= m.holderActivity.height+silenceBlockCount
 }
 
 func (m *Machine) repeatRequest(now time.Duration) {

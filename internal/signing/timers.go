@@ -16,6 +16,8 @@ const (
 	// A holder is silent once it has signed nothing for silenceTimeout and for silenceBlockCount blocks.
 	silenceTimeout    = 2 * time.Second
 	silenceBlockCount = 8
+	// firstUnitTimeout is the time in which a new holder can reconnect to its peers before it counts as silent.
+	firstUnitTimeout = 5 * time.Second
 	// A standby requests the holder's highest header from pollPeerCount peers every pollInterval.
 	pollInterval  = 250 * time.Millisecond
 	pollPeerCount = 3
@@ -30,11 +32,13 @@ const (
 // timer is the time at which an action is due. The zero value has expired.
 type timer time.Duration
 
-type timers struct{ request, poll, stallQuery timer }
+type timers struct{ request, poll, stallQuery, firstUnit timer }
+
+func (t *timer) hasExpired(now time.Duration) bool { return now >= time.Duration(*t) }
 
 // restartIfExpired reports whether the timer has expired at now, and then sets it to now plus interval.
 func (t *timer) restartIfExpired(now, interval time.Duration) bool {
-	if now < time.Duration(*t) {
+	if !t.hasExpired(now) {
 		return false
 	}
 	*t = timer(now + interval)

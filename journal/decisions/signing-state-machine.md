@@ -8,7 +8,7 @@ while a third was down confirmed each other as moved, replaced a final payment, 
 
 ## Decision
 
-The chain grants the right to sign ([leases-in-blocks.md](leases-in-blocks.md)), and `internal/signing` holds the key behind six named states and three timers.
+The chain grants the right to sign ([leases-in-blocks.md](leases-in-blocks.md)), and `internal/signing` holds the key behind six named states and four timers.
 It has no I/O, so text transcripts test it, and a seeded hostile environment runs three hosts of one key against it. That environment finds a double signature only with
 a disk image in a stall, as the exhaustive model of the rules did. In the restore above, the chain now waits and the payment stays final.
 
@@ -17,7 +17,7 @@ a disk image in a stall, as the exhaustive model of the rules did. In the restor
 | rule as modeled | as built | why |
 | --- | --- | --- |
 | A process resumes if responders that *cannot sign* weigh a third. | Responders that *hold no lease* count, resumed ones included. | Otherwise resumption stops at a bare quorum: at a genesis of four, the last validator sees three signers and waits, and one failure stalls the chain. Reports are not part of the safety proof. |
-| A holder is silent after 32 rounds. | After 2 s and 8 blocks. | 32 idle rounds take 8 s, and 32 busy ones 160 ms, less than a pause of the garbage collector plus a poll. Time alone would move the lease after every stall. |
+| A holder is silent after 32 rounds. | After 2 s and 8 blocks. | 32 idle rounds take 8 s, and 32 busy ones 160 ms, less than a pause of the garbage collector plus a poll. Time alone would move the lease after every stall. A new holder gets 5 s for its first unit, because it must first reconnect to every peer (reasoned, not observed). |
 | An override names one era. | It names the lease in force in the log's era, and a later lease of the home that was copied. | The first form failed in the simulator: the original's request was ordered before the move, won the next era, and the operator had to repeat the command. It also makes the wildcard an ordinary override for era 0. |
 | One command, which fetches the units. | `confirm-moved-home` stays beside the rebuild. | The rebuild needs an intact third. A network whose homes all moved has none, and neither has a single validator. The confirmation refuses a home that has seen a unit that its log lacks. |
 | A process stops on any own unit that it did not sign. | Only a signer does. Any other process gives up its home id, if it owned the lease. | A standby sees such units all the time. |
