@@ -42,8 +42,7 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 		}
 	}
 	if low.Height != 0 && !low.IsExtended {
-		return 0, fmt.Errorf("the time %s is before the activation of rules version 2; the blocks up to height %d have no time, so select them by height",
-			instant.Format(time.RFC3339Nano), low.Height)
+		return 0, fmt.Errorf("the time is before the activation of rules version 2; the blocks up to height %d have no time, so select them by height", low.Height)
 	}
 	return low.Height, nil
 }
