@@ -46,6 +46,12 @@ func classifyPath(path string) route {
 	return route{class: quota.ClassBulk}
 }
 
+// removedMethods holds the replacement of each method of an earlier release.
+var removedMethods = map[string]string{
+	"GetSignatures": "payment_id gives each payment its own id, so use LookupTransfer or GetProof",
+	"ReadState":     "use GetAccount with with_proof, or GetAccountProofs",
+}
+
 // newRoutes serves methods, gRPC health and reflection, and config.Pages.
 func newRoutes(methods *service, config *Config) http.Handler {
 	options := connect.WithHandlerOptions(
@@ -57,6 +63,12 @@ func newRoutes(methods *service, config *Config) http.Handler {
 	reflector := grpcreflect.NewStaticReflector(bulrushv1connect.BulrushServiceName, grpchealth.HealthV1ServiceName)
 	routes := http.NewServeMux()
 	routes.Handle(bulrushv1connect.NewBulrushServiceHandler(methods, options))
+	for method, replacement := range removedMethods {
+		routes.HandleFunc(http.MethodPost+" "+PathPrefix+method, func(writer http.ResponseWriter, request *http.Request) {
+			err := connect.NewError(connect.CodeUnimplemented, fmt.Errorf("%s was removed: %s", method, replacement))
+			_ = connect.NewErrorWriter().Write(writer, request, err) // The client may have disconnected.
+		})
+	}
 	routes.HandleFunc(http.MethodOptions+" "+PathPrefix, servePreflight)
 	routes.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	routes.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))

@@ -97,6 +97,8 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 		{"Submit", `{"transfers":[{"amount":5}]}`, "invalid_argument", "expires_at is missing: sign a random payment_id"},
 		{"Submit", `{"transfers":[{"expires_at":1800000000000}]}`, "invalid_argument", "expected seconds"},
 		{"Submit", `{"transfers":[` + strings.Replace(valid, `"reference":"`, `"reference":"`+strings.Repeat("é", 17), 1) + `]}`, "invalid_argument", "reference has 34 bytes"},
+		{"GetSignatures", `{"height":1}`, "unimplemented", "use LookupTransfer"},
+		{"ReadState", `{}`, "unimplemented", "use GetAccount"},
 		{"GetExpiryProofs", `{}`, "invalid_argument", "has 0 transfers"},
 		{"GetExpiryProofs", `{"transfers":[{"id":"` + address + `"}]}`, "invalid_argument", "expires_at is 0"},
 		{"GetExpiryProofs", `{"transfers":[{"id":"` + address + `","expires_at":1}],"timeout_ms":1}`, "deadline_exceeded", "expiry proofs"},
