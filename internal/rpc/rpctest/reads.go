@@ -154,7 +154,7 @@ func (c *Chain) ProveEnclosingStates(_ context.Context, address chain.PublicKey,
 	if c.state.activation == nil {
 		return earlier, later, &api.UnavailableError{Reason: api.ReasonUpgrading}
 	}
-	for _, kept := range slices.Concat([]keptState{{height: c.state.activation.Summary.Height}}, c.state.kept, []keptState{c.state.latest}) {
+	for _, kept := range slices.Concat([]keptState{{height: c.state.activation.Height}}, c.state.kept, []keptState{c.state.latest}) {
 		if later, err = c.proveState(kept, address); kept.height <= height {
 			earlier = later
 		}
