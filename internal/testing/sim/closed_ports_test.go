@@ -78,7 +78,8 @@ func TestEntriesBecomeFinalOverSparseLinks(t *testing.T) {
 				})
 				for _, subject := range r.nodes {
 					entry := fmt.Sprint("entry of ", subject.id)
-					r.runAt(submitTime, func() {
+					// A validator that receives a checkpoint is catching up until it has fetched the first units of the next era.
+					r.runWhen(func() bool { return r.now >= submitTime && subject.state != replica.StateCatchingUp }, func() {
 						if subject.state != replica.StateVoting || subject.links[(subject.id+2)%validatorCount].connectionID != 0 {
 							t.Errorf("validator %d is in %s, expected voting without a link to its second neighbor", subject.id, subject.state)
 						}

@@ -91,7 +91,7 @@ func (s *Scenario) moveToSecondEra() *Scenario {
 // newLongEraScenario returns a network whose eras outlast the scripts, unless lease requests end them.
 func newLongEraScenario(validatorCount int) *Scenario {
 	scenario := NewScenario(1, validatorCount)
-	scenario.Parameters.EraRounds, scenario.EraChanges = 40, 1
+	scenario.Parameters.EraRounds, scenario.EraChanges, scenario.MinDuration = 40, 1, firstGrantTime
 	return scenario
 }
 
