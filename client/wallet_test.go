@@ -219,6 +219,14 @@ func (b *replayingBackend) WaitForCommitChain(ctx context.Context, height Height
 	return &api.CommitChain{Certificate: b.Certify(block.Commit, rpctest.ValidatorCount)}, nil
 }
 
+// distantBackend takes a second to return a certificate.
+type distantBackend struct{ *rpctest.Chain }
+
+func (b distantBackend) WaitForCommitChain(ctx context.Context, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, error) {
+	time.Sleep(time.Second)
+	return b.Chain.WaitForCommitChain(ctx, height, threshold, acceptsSummit)
+}
+
 func TestFaultyNodesCannotSetTheExpiry(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		ledger, future := buildChain(t, 1), rpctest.NewChain(t, "other")
@@ -228,7 +236,7 @@ func TestFaultyNodesCannotSetTheExpiry(t *testing.T) {
 		produceBlocks(t, ledger, time.Second)
 		replaying := &replayingBackend{Chain: ledger}
 		for _, faulty := range []api.Backend{replaying, future, uncertifiedBackend{ledger}} {
-			client, _ := startClient(t, ledger, Config{}, faulty, nil)
+			client, _ := startClient(t, ledger, Config{}, faulty, distantBackend{ledger})
 			blockTime, err := client.GetBlockTime(t.Context())
 			if age := ledger.GetTime().ToTime().Sub(blockTime); err != nil || age < 0 || age > 2*defaultStragglerTimeout {
 				t.Errorf("beside a %T the block time is %s old, with error %v", faulty, age, err)

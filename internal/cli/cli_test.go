@@ -2,14 +2,12 @@ package cli
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +15,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/rpc"
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -84,8 +81,8 @@ func (f *fixture) buildTransferArguments(url string, extra ...string) []string {
 	return append([]string{"transfer", "--node", url, "--key", f.keyPath, "--to", f.payee, "--amount", "010"}, extra...)
 }
 
-func (f *fixture) computeID(nonce uint64) string {
-	signed := f.ledger.SignTransfer(0, nonce, 10)
+func (f *fixture) computeID(paymentID uint64) string {
+	signed := f.ledger.SignTransfer(0, paymentID, 10)
 	return signed.ComputeID(f.ledger.Network.ChainID).String()
 }
 
@@ -95,14 +92,12 @@ func formatLine(format string, arguments ...any) []string {
 
 func TestFixedCommandsAndFields(t *testing.T) {
 	f := newFixture(t)
-	final := formatLine(`{"status":"final","reason":"","outcome":"applied","id":%q,"height":1,"threshold_percent":41}`, f.computeID(0))
-	f.expectJSON(true, final, f.buildTransferArguments(f.url)...)
-	f.expectJSON(true, final, f.buildTransferArguments(f.url, "--nonce", "0")...)
-	f.expectJSON(true, final, "lookup", f.computeID(0), "--node", f.url)
-	f.expectJSON(false, formatLine(`{"status":"refused","reason":"stale_nonce","outcome":"","height":0}`), f.buildTransferArguments(f.url, "--nonce", "0", "--amount", "3")...)
-	f.expectJSON(false, formatLine(`{"status":"unknown","reason":"timeout","id":%q}`, f.computeID(9)), f.buildTransferArguments(f.url, "--nonce", "9", "--timeout", f.selectTimeout(3*time.Second).String())...)
-	f.expectJSON(false, formatLine(`{"status":"final","outcome":"insufficient_funds"}`), f.buildTransferArguments(f.url, "--amount", "9007199254740991")...)
-	f.expectJSON(true, formatLine(`{"balance":1000010,"nonce":0,"height":2}`), "account", f.payee, "--node", f.url)
+	f.ledger.Order(f.ledger.SignTransfer(0, 0, 10))
+	f.expectJSON(true, formatLine(`{"status":"final","reason":"","outcome":"applied","id":%q,"height":1,"threshold_percent":41,"fee":1}`, f.computeID(0)),
+		"lookup", f.computeID(0), "--node", f.url)
+	f.expectJSON(true, formatLine(`{"status":"final","reason":"","outcome":"applied","height":2,"threshold_percent":41,"index":0,"reference":""}`),
+		f.buildTransferArguments(f.url)...)
+	f.expectJSON(true, formatLine(`{"balance":1000020,"height":2}`), "account", f.payee, "--node", f.url)
 	f.expectJSON(true, formatLine(`{"state":"voting","era":0,"round":0,"finalized_height":2,"earliest_height":1}`), "status", "--node", f.url)
 	f.expectJSON(true, formatLine(`{"validator":"%s","era":0}`, f.ledger.Network.Validators.Keys[0]), "evidence", "--node", f.url)
 	f.expectJSON(true, formatLine(`{"validator_index":3,"is_connected":false}`), "peers", "--node", f.url)
@@ -112,8 +107,10 @@ func TestFixedCommandsAndFields(t *testing.T) {
 	f.expectJSON(true, first, "blocks", "--node", f.url, "--from", "1", "--to", "1")
 	f.expectJSON(true, append(first, `{"height":2}`), "blocks", "--node", f.url)
 	f.expectJSON(false, formatLine(`{"height":2}`), "blocks", "--node", f.url, "--from", "2", "--to", "3", "--timeout", f.selectTimeout(3*time.Second).String())
-	f.expectJSON(true, []string{`{"height":1,"amount":10,"nonce":0}`, `{"height":2,"nonce":1}`}, "history", f.payee, "--node", f.url)
+	f.expectJSON(true, []string{`{"height":1,"amount":10}`, `{"height":2,"amount":10}`}, "history", f.payee, "--node", f.url)
 	f.expectJSON(true, formatLine(`{"status":"final","amount":5000}`), "faucet", f.payee, "--node", f.url)
+	f.ledger.SetStalled(true)
+	f.expectJSON(false, formatLine(`{"status":"unknown","reason":"timeout"}`), f.buildTransferArguments(f.url, "--timeout", f.selectTimeout(3*time.Second).String())...)
 }
 
 func TestTextOutputExplainsMissingWeight(t *testing.T) {
@@ -149,7 +146,9 @@ func TestProofIsVerifiedOffline(t *testing.T) {
 
 func TestPinnedGenesisOverridesTheNode(t *testing.T) {
 	f := newFixture(t)
-	otherURL := rpctest.NewChain(t, "other").StartServer(t, rpc.Config{}).URL
+	other := rpctest.NewChain(t, "other")
+	other.AdvanceTime(0)
+	otherURL := other.StartServer(t, rpc.Config{}).URL
 	f.expectJSON(false, formatLine(`{"status":"refused","reason":"invalid_proof"}`), f.buildTransferArguments(otherURL)...)
 	if _, err := f.runCommand("evidence", "--node", otherURL, "--chain-id", f.ledger.Network.ChainID.String()); err == nil || !strings.Contains(err.Error(), "chain id") {
 		t.Errorf("error for another chain id is %v", err)
@@ -171,56 +170,35 @@ func TestRemoteNodeNeedsAPinnedGenesis(t *testing.T) {
 	}
 }
 
-// recoveringBackend is catching up for its first account read.
-type recoveringBackend struct {
-	*rpctest.Chain
-	readCount atomic.Int32
-}
-
-func (b *recoveringBackend) GetAccount(ctx context.Context, address client.Address) (api.Account, error) {
-	if b.readCount.Add(1) == 1 {
-		return api.Account{}, &api.UnavailableError{Reason: api.ReasonCatchingUp}
-	}
-	return b.Chain.GetAccount(ctx, address)
-}
-
-func TestTransferWaitsForACatchingUpNodeButNotAStoppedOne(t *testing.T) {
-	f := newFixture(t)
-	recovering := &recoveringBackend{Chain: f.ledger}
-	server := f.ledger.StartServer(t, rpc.Config{Backend: recovering})
-	f.expectJSON(true, formatLine(`{"status":"final"}`), f.buildTransferArguments(server.URL)...)
-	if count := recovering.readCount.Load(); count != 2 {
-		t.Errorf("the nonce was read %d times, expected 2", count)
-	}
-	server.StopAndReservePort(t)
-	f.expectJSON(false, formatLine(`{"status":"refused","reason":"unreachable"}`), f.buildTransferArguments(server.URL)...)
-	f.expectJSON(true, formatLine(`{"status":"final","height":2}`), f.buildTransferArguments(server.URL+","+f.url)...)
-}
-
 func TestInvalidArgumentsAreNamed(t *testing.T) {
 	f := newFixture(t)
 	for expected, arguments := range map[string][]string{
-		"--node is required":  {"status"},
-		"node URL":            {"status", "--node", "127.0.0.1:1"},
-		"1 argument, ADDRESS": {"account", "--node", f.url},
-		"ADDRESS":             {"account", "abc", "--node", f.url},
-		"--amount are":        {"transfer", "--node", f.url, "--key", f.keyPath, "--to", f.payee},
-		"--to":                f.buildTransferArguments(f.url, "--to", strings.Repeat("z", 64)),
-		"small order":         f.buildTransferArguments(f.url, "--to", strings.Repeat("0", 64)),
-		"not a point":         f.buildTransferArguments(f.url, "--to", client.Address{2}.String()),
-		"--nonce-file":        f.buildTransferArguments(f.url, "--nonce-file", f.keyPath+".absent/nonces"),
-		"decimal integer":     f.buildTransferArguments(f.url, "--amount", "-1"),
-		"--threshold is 67":   f.buildTransferArguments(f.url, "--threshold", "67"),
-		"--timeout is 0s":     f.buildTransferArguments(f.url, "--timeout", "0"),
-		"read key file":       f.buildTransferArguments(f.url, "--key", f.keyPath+".absent"),
-		"no PEM certificate":  {"status", "--node", f.url, "--tls-ca", f.genesisPath},
-		"--from 3 is above":   {"blocks", "--node", f.url, "--from", "3", "--to", "2"},
-		"not found":           {"lookup", f.payee, "--node", f.url},
-		genesisVariable + " ": {"verify", f.genesisPath},
+		"--node is required":      {"status"},
+		"node URL":                {"status", "--node", "127.0.0.1:1"},
+		"1 argument, ADDRESS":     {"account", "--node", f.url},
+		"ADDRESS":                 {"account", "abc", "--node", f.url},
+		"--amount are":            {"transfer", "--node", f.url, "--key", f.keyPath, "--to", f.payee},
+		"--to":                    f.buildTransferArguments(f.url, "--to", strings.Repeat("z", 64)),
+		"small order":             f.buildTransferArguments(f.url, "--to", strings.Repeat("0", 64)),
+		"not a point":             f.buildTransferArguments(f.url, "--to", client.Address{2}.String()),
+		"--nonce was removed":     f.buildTransferArguments(f.url, "--nonce", "0"),
+		"one --payment-file FILE": f.buildTransferArguments(f.url, "--nonce-file", "nonces"),
+		"which records the chain": f.buildTransferArguments(f.url, "--nonce-chain-id", "00"),
+		"amount is 0":             f.buildTransferArguments(f.url, "--amount", "0"),
+		"reference has 33 bytes":  f.buildTransferArguments(f.url, "--reference", strings.Repeat("x", 33)),
+		"needs --scheduled-at":    f.buildTransferArguments(f.url, "--expires-in", "61m"),
+		"--expires-in is 0":       f.buildTransferArguments(f.url, "--expires-in", "0"),
+		"another expiry":          f.buildTransferArguments(f.url, "--expires-in", "5s", "--scheduled-at", "2099-01-01T00:00:00Z"),
+		"decimal integer":         f.buildTransferArguments(f.url, "--amount", "-1"),
+		"--threshold is 67":       f.buildTransferArguments(f.url, "--threshold", "67"),
+		"--timeout is 0s":         f.buildTransferArguments(f.url, "--timeout", "0"),
+		"read key file":           f.buildTransferArguments(f.url, "--key", f.keyPath+".absent"),
+		"no PEM certificate":      {"status", "--node", f.url, "--tls-ca", f.genesisPath},
+		"--from 3 is above":       {"blocks", "--node", f.url, "--from", "3", "--to", "2"},
+		"not found":               {"lookup", f.payee, "--node", f.url},
+		genesisVariable + " ":     {"verify", f.genesisPath},
 	} {
-		if output, err := f.runCommand(arguments...); err == nil || output != "" || !strings.Contains(err.Error(), expected) {
-			t.Errorf("%v printed %q with error %v, expected an error with %q", arguments, output, err, expected)
-		}
+		f.expectError(expected, arguments...)
 	}
 	if height := f.ledger.GetFinalHeight(1); height != 0 {
 		t.Errorf("invalid commands ordered %d blocks", height)

@@ -47,6 +47,9 @@ func (p *payment) runPayment(ctx context.Context, recipientText string) (err err
 	if p.request.Recipient, err = p.network.ParseAddress(recipientText); err != nil {
 		return fmt.Errorf("--to: %w", err)
 	}
+	if err := client.ValidateAddress(p.request.Recipient); err != nil {
+		return fmt.Errorf("--to: no key has this address: %w", err)
+	}
 	if err := p.request.Validate(p.network.Parameters); err != nil {
 		return err
 	}
