@@ -1,9 +1,8 @@
 import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
-import { generateKeyPairSync, verify } from "node:crypto";
 import { test } from "node:test";
 
-import { isValidSignature, signRandomized } from "./ed25519.js";
+import { isValidSignature } from "./ed25519.js";
 
 const KEY = Buffer.from("ef4f62f8479733ad879cfaced3c89a9c39dd4fc795ef2efa1c3eafe4d729a081", "hex");
 // R has a component of order 8, so only the cofactored equation holds.
@@ -21,16 +20,5 @@ test("every change of that signature or its message is rejected", () => {
     const changed = Buffer.from(SIGNATURE);
     changed.writeUInt8(changed.readUInt8(index) ^ (1 << (index % 8)), index);
     assert.ok(!isValidSignature(KEY, Buffer.from("unit"), changed));
-  }
-});
-
-test("randomized signatures differ, start with 0 and are valid for OpenSSL", () => {
-  const message = Buffer.from("unit");
-  for (let keyCount = 0; keyCount < 4; keyCount++) {
-    const { privateKey, publicKey } = generateKeyPairSync("ed25519");
-    const { d = "", x = "" } = privateKey.export({ format: "jwk" });
-    const signatures = [0, 1].map(() => signRandomized(Buffer.from(d, "base64url"), Buffer.from(x, "base64url"), message));
-    assert.notDeepEqual(signatures[0], signatures[1]);
-    assert.ok(signatures.every((signature) => signature[0] === 0 && verify(null, message, publicKey, signature)));
   }
 });

@@ -1,6 +1,7 @@
 // The primitive encodings of "Proof format" in docs/api.md.
 import { Buffer } from "node:buffer";
 import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
 
 const MAX_VARINT_BYTES = 10;
 
@@ -33,6 +34,18 @@ export function parseJson(text) {
   const colonCount = unquotedText.split(":").length - 1;
   requireCondition(colonCount === fieldCount, "a field name occurs twice in one object");
   return value;
+}
+
+/**
+ * @param {string} path
+ * @returns {unknown}
+ */
+export function readJsonFile(path) {
+  try {
+    return parseJson(readFileSync(path, "utf8").trimStart());
+  } catch (error) {
+    throw new Error(`${path}: ${error}`, { cause: error });
+  }
 }
 
 /**

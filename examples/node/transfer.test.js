@@ -1,198 +1,202 @@
 import assert from "node:assert/strict";
-import { spawn, spawnSync } from "node:child_process";
+import { Buffer } from "node:buffer";
+import { spawn } from "node:child_process";
+import { generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import process from "node:process";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { fileURLToPath, URL } from "node:url";
 
-const HASH = "01".repeat(32);
-const FINAL = { status: "final", outcome: "applied", retryable: false };
+import { formatAddress, parseAddress } from "./address.js";
+import { computeHash, encodeUnsigned } from "./encoding.js";
+import { computeTransferId, parseGenesis } from "./proof.js";
+import { countTransfers } from "./store.js";
 
 /**
- * Runs transfer.js against a mock node that reports the nonce 7.
- * @param {(attemptCount: number) => object | undefined} getResult the result of a Submit call; undefined closes its connection
- * @param {string[][]} extraArgumentsByRun nothing, NONCE, or the arguments from AMOUNT on. Consecutive runs share the key file; the last one is returned
- * @param {boolean} usesSymbolicLinks
- * @param {string[]} chainIdsByRun a missing element selects HASH
- * @param {Map<string, string>} orderedSignatures the first signature that the mock received for each nonce
- * @param {object} genesis
+ * @typedef {import("./wallet.js").Transfer} Transfer
+ * @typedef {(transfer: Transfer) => object | undefined} Behavior returns the result of a submission; undefined closes its connection
  */
-async function runAgainstMock(getResult, extraArgumentsByRun = [[]], usesSymbolicLinks = false, chainIdsByRun = [], orderedSignatures = new Map(), genesis = {}) {
+
+const SCRIPT_PATH = fileURLToPath(new URL("transfer.js", import.meta.url));
+const GENESIS = JSON.parse(readFileSync(new URL("../../internal/payments/proof/testdata/genesis.json", import.meta.url), "utf8"));
+const ZERO_HASH = Buffer.alloc(32);
+const START_TIME = 1_000_000;
+
+function generateKey() {
+  const { privateKey } = generateKeyPairSync("ed25519");
+  const { d = "", x = "" } = privateKey.export({ format: "jwk" });
+  return { privateKey, public_key: Buffer.from(x, "base64url").toString("hex"), seed: Buffer.from(d, "base64url").toString("hex") };
+}
+
+/** A chain of one validator with valid proofs, and the files of a payer. */
+class Fixture {
+  validator = generateKey();
+  genesis = { ...GENESIS, validators: [{ name: "v0", key: this.validator.public_key, weight: 1 }] };
+  network = parseGenesis(this.genesis);
+  recipient = formatAddress(this.network.chainId, Buffer.alloc(32, 3));
+  directory = mkdtempSync(join(tmpdir(), "transfer-"));
+  time = START_TIME;
+  /** @type {Set<string>} */
+  orderedIds = new Set();
   /** @type {string[]} */
-  const submissions = [];
-  const server = createServer(async (request, response) => {
-    const body = await text(request);
-    if (request.url?.endsWith("/GetAccount")) {
-      response.end(JSON.stringify({ nonce: JSON.parse(body).wait_for_new_blocks ? "7" : "6" }));
-      return;
-    }
-    if (request.url?.endsWith("/GetGenesis")) {
-      response.end(JSON.stringify({ genesis: JSON.stringify(genesis) }));
-      return;
-    }
-    if (request.url?.endsWith("/GetSignatures")) {
-      // The height of each result is its nonce.
-      response.end(JSON.stringify({ signature_prefix: String(BigInt(`0x${orderedSignatures.get(JSON.parse(body).height)?.slice(0, 16)}`)) }));
-      return;
-    }
-    const result = getResult(submissions.push(body));
-    if (result) {
-      const [{ nonce, signature }] = JSON.parse(body).transfers;
-      orderedSignatures.set(nonce, orderedSignatures.get(nonce) ?? signature);
-      response.end(JSON.stringify({ results: [{ height: nonce, ...result }] }));
-    } else {
-      response.destroy();
-    }
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  const directory = mkdtempSync(join(tmpdir(), "transfer-"));
-  try {
-    const keyPath = join(directory, "payer.key");
-    writeFileSync(keyPath, JSON.stringify({ public_key: HASH, seed: HASH }));
-    const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-    const script = fileURLToPath(new URL("transfer.js", import.meta.url));
-    let output = "";
-    const exitStatuses = [];
-    for (const extraArguments of extraArgumentsByRun) {
-      const linkPath = join(directory, `link${exitStatuses.length}`);
-      symlinkSync(keyPath, linkPath);
-      /** @type {string} */
-      const chainId = chainIdsByRun[exitStatuses.length] ?? HASH;
-      const paymentArguments = extraArguments.length > 1 ? extraArguments : ["5000", ...extraArguments];
-      const child = spawn(process.execPath, [script, `http://127.0.0.1:${port}`, chainId, usesSymbolicLinks ? linkPath : keyPath, HASH, ...paymentArguments]);
-      [output] = await Promise.all([text(child.stdout), once(child, "exit")]);
-      exitStatuses.push(child.exitCode);
-    }
-    return { result: JSON.parse(output), exitStatus: exitStatuses.at(-1), exitStatuses, submissions };
-  } finally {
-    server.close();
-    rmSync(directory, { recursive: true });
+  submittedIds = [];
+
+  /** @param {import("node:test").TestContext} context */
+  constructor(context) {
+    this.context = context;
+    context.after(() => rmSync(this.directory, { recursive: true }));
+    writeFileSync(join(this.directory, "genesis.json"), JSON.stringify(this.genesis));
+    writeFileSync(join(this.directory, "payer.key"), JSON.stringify(generateKey()));
+  }
+
+  /** @param {Transfer} transfer */
+  computeId(transfer) {
+    return computeTransferId(this.network, { ...transfer, recipient: parseAddress(this.network.chainId, transfer.recipient).toString("hex") }).toString("hex");
+  }
+
+  /** @type {Behavior} */
+  orderTransfer = (transfer) => {
+    if (transfer.expires_at > this.time) this.orderedIds.add(this.computeId(transfer));
+    return { status: this.orderedIds.has(this.computeId(transfer)) ? "final" : "expired" };
+  };
+
+  /** Returns the range of an empty seal. It ends at the chain's time if nothing is ordered, and is otherwise before every expiry. */
+  encodeSealedRange() {
+    return Buffer.concat([Buffer.alloc(40), encodeUnsigned(8, BigInt(this.orderedIds.size > 0 ? START_TIME : this.time + 1)), ZERO_HASH]);
+  }
+
+  /** @param {Buffer} orderedId the only transfer of the certified block */
+  buildCommitChain(orderedId = ZERO_HASH) {
+    const { chainId } = this.network;
+    /** @param {Buffer} leaf */
+    const computeRoot = (leaf) => computeHash(0x82, encodeUnsigned(4, 1n), leaf);
+    const commit = Buffer.concat([
+      encodeUnsigned(8, 1n), Buffer.alloc(64), computeRoot(computeHash(0x80, orderedId, Buffer.of(1))), encodeUnsigned(4, 0x80000001n), Buffer.alloc(40),
+      encodeUnsigned(8, BigInt(1000 * this.time)), Buffer.alloc(104), computeRoot(computeHash(0x83, chainId, this.encodeSealedRange())),
+    ]);
+    const body = Buffer.concat([Buffer.alloc(44), Buffer.of(1, 0), Buffer.alloc(96), computeHash(0x08, commit)]);
+    const unitId = computeHash(0x04, computeHash(0x03, chainId, body), Buffer.alloc(38));
+    const signature = sign(null, Buffer.of(0x05, ...unitId), this.validator.privateKey);
+    return { certificate: Buffer.concat([commit, Buffer.of(1, 0), body, Buffer.alloc(35), signature]).toString("base64") };
+  }
+
+  /**
+   * @param {Behavior} behavior
+   * @returns {Promise<string>} the URL
+   */
+  async startNode(behavior = this.orderTransfer) {
+    const server = createServer(async (request, response) => {
+      const { id, transfers } = JSON.parse(await text(request));
+      delete transfers?.[0].signature;
+      const method = basename(String(request.url));
+      if (method === "Submit") {
+        this.submittedIds.push(this.computeId(transfers[0]));
+        const result = behavior(transfers[0]);
+        if (result) response.end(JSON.stringify({ results: [result] }));
+        else response.destroy();
+        return;
+      }
+      const absence = Buffer.concat([this.encodeSealedRange(), Buffer.alloc(5), encodeUnsigned(4, 1n), Buffer.of(0)]).toString("base64");
+      response.end(JSON.stringify({
+        commit_chain: this.buildCommitChain(this.orderedIds.has(id) ? Buffer.from(id, "hex") : undefined),
+        entry: { entry: { outcome: "applied" }, height: "1", index: 0, path: [] }, proofs: [{ height: "1", absence }],
+      }));
+    });
+    this.context.after(() => server.close());
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+  }
+
+  /**
+   * @param {string[]} nodeUrls
+   * @param {string[]} extraArguments
+   */
+  async runPayment(nodeUrls, ...extraArguments) {
+    const child = spawn(process.execPath, [
+      SCRIPT_PATH, ...nodeUrls.flatMap((nodeUrl) => ["--node", nodeUrl]), "--genesis", "genesis.json", "--key", "payer.key",
+      "--to", this.recipient, "--amount", "5", "--payment-directory", "payment", ...extraArguments,
+    ], { cwd: this.directory });
+    const [output, errorOutput, [exitStatus]] = await Promise.all([text(child.stdout), text(child.stderr), once(child, "exit")]);
+    return { ...JSON.parse(output || "{}"), errorOutput, exitStatus };
   }
 }
 
-test("a closed connection is followed by the same transfer", async () => {
-  const { result, exitStatus, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 1 ? FINAL : undefined));
-  assert.deepEqual([exitStatus, result.nonce, submissions], [0, "7", [submissions[0], submissions[0]]]);
+test("equal payments of one key each arrive, and runs with one directory pay once", async (context) => {
+  const fixture = new Fixture(context);
+  const nodeUrls = [await fixture.startNode()];
+  const results = await Promise.all(["a", "a", "a", "b", "c"].map((name) => fixture.runPayment(nodeUrls, "--payment-directory", name)));
+  assert.deepEqual([results.map((result) => result.exitStatus), fixture.orderedIds.size], [[0, 0, 0, 0, 0], 3]);
 });
 
-test("without any response the status is unknown, with the id and the nonce", async () => {
-  const { result, exitStatus } = await runAgainstMock(() => undefined);
-  assert.deepEqual([exitStatus, result.status, result.nonce, result.id.length], [1, "unknown", "7", 64]);
+test("the same transfer passes a closed connection, a refusal and false results", async (context) => {
+  const fixture = new Fixture(context);
+  const behaviors = [
+    () => undefined, () => ({ status: "refused", reason: "invalid_signature" }), () => ({ status: "final" }), () => ({ status: "expired" }), undefined,
+  ];
+  const { status, id } = await fixture.runPayment(await Promise.all(behaviors.map((behavior) => fixture.startNode(behavior))));
+  assert.deepEqual([status, fixture.submittedIds], ["final", behaviors.map(() => id)]);
 });
 
-test("a refusal after a closed connection is unknown", async () => {
-  const refusal = { status: "refused", reason: "no_quorum", retryable: true, retry_after_ms: 0 };
-  const { result } = await runAgainstMock((attemptCount) => (attemptCount > 1 ? refusal : undefined));
-  assert.equal(result.status, "unknown");
-});
-
-test("NONCE replaces the nonce of the node", async () => {
-  const { result } = await runAgainstMock(() => FINAL, [["3"]]);
-  assert.equal(result.nonce, "3");
-});
-
-test("no new payment starts while one is undecided", async () => {
-  const refusal = { status: "refused", reason: "no_quorum", retryable: true, retry_after_ms: 0 };
-  const { exitStatuses, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? FINAL : refusal), [[], [], ["7"], []]);
-  assert.deepEqual([exitStatuses, submissions.length], [[1, 1, 0, 0], 7]);
-});
-
-test("a new payment follows the last consumed nonce, although the node lags", async () => {
-  for (const firstArguments of [[], ["7"]]) {
-    const { result } = await runAgainstMock(() => FINAL, [firstArguments, [], []]);
-    assert.equal(result.nonce, "9");
+test("a false expiry of an ordered transfer permits no second one", async (context) => {
+  const fixture = new Fixture(context);
+  const hostileUrl = await fixture.startNode((transfer) => ({ ...fixture.orderTransfer(transfer), status: "expired" }));
+  for (let runCount = 0; runCount < 2; runCount++) {
+    const { status, errorOutput } = await fixture.runPayment([hostileUrl], "--timeout", "1");
+    assert.equal(status, "unknown");
+    assert.match(errorOutput, /does not cover the transfer/);
+    fixture.time += 100;
   }
+  assert.deepEqual([(await fixture.runPayment([await fixture.startNode()])).status, fixture.orderedIds.size], ["final", 1]);
 });
 
-test("a new payment never takes the id of an undecided run with NONCE, whose retry is never refused", async () => {
-  const timeout = { status: "unknown", reason: "timeout", retryable: true, retry_after_ms: 0 };
-  const refusal = { ...timeout, status: "refused", reason: "no_quorum" };
-  const { result, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? refusal : timeout), [["7"], [], ["7"]]);
-  assert.deepEqual([result.status, submissions.length], ["unknown", 10]);
+test("concurrent runs after a proved expiry share one successor", async (context) => {
+  const fixture = new Fixture(context);
+  const stalledUrl = await fixture.startNode((transfer) => {
+    fixture.time += 100;
+    return fixture.orderTransfer(transfer);
+  });
+  assert.equal((await fixture.runPayment([stalledUrl])).status, "expired");
+  // The mock's seal covers the first transfer only while nothing is ordered, so all runs must prove the expiry first.
+  const heldUrl = await fixture.startNode((transfer) => ({ status: transfer.expires_at > fixture.time ? "unknown" : "expired" }));
+  await Promise.all([1, 2, 3, 4].map(() => fixture.runPayment([heldUrl], "--timeout", "1")));
+  assert.equal((await fixture.runPayment([await fixture.startNode()])).exitStatus, 0);
+  assert.deepEqual([new Set(fixture.submittedIds).size, countTransfers(join(fixture.directory, "payment"))], [2, 2]);
 });
 
-test("symbolic links to one key share its state", async () => {
-  const { result } = await runAgainstMock(() => FINAL, [[], []], true);
-  assert.equal(result.nonce, "8");
+test("a directory is never used for another payment or chain", async (context) => {
+  const [fixture, successor] = [new Fixture(context), new Fixture(context)];
+  const nodeUrls = [await fixture.startNode()];
+  await fixture.runPayment(nodeUrls);
+  assert.match((await fixture.runPayment(nodeUrls, "--amount", "6")).errorOutput, /holds another payment/);
+  const repeated = await successor.runPayment(
+    [await successor.startNode()], "--key", join(fixture.directory, "payer.key"), "--payment-directory", join(fixture.directory, "payment"));
+  assert.match(repeated.errorOutput, /another chain/);
+  assert.deepEqual([fixture.submittedIds.length, successor.submittedIds], [1, []]);
 });
 
-test("a payment that is undecided on another chain is not signed again", async () => {
-  const timeout = { status: "unknown", reason: "timeout", retryable: true, retry_after_ms: 0 };
-  const newChainId = "02".repeat(32);
-  for (const firstArguments of [[], ["7"]]) {
-    // The second run consumes a later nonce, on the old chain or on the new one.
-    for (const secondChainId of [HASH, newChainId]) {
-      const { exitStatuses, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? FINAL : timeout),
-        [firstArguments, ["8"], ["7"], ["9"]], false, [HASH, secondChainId, newChainId, newChainId]);
-      assert.deepEqual([exitStatuses, submissions.length], [[1, 0, 1, 0], 7]);
+test("invalid input is refused before anything is stored", async (context) => {
+  const fixture = new Fixture(context);
+  const nodeUrls = [await fixture.startNode()];
+  writeFileSync(join(fixture.directory, "damaged.key"), '{"seed": secret}');
+  for (const [flag, value, message] of /** @type {[string, string, RegExp][]} */ ([
+    ["--to", "03".repeat(32), /no valid Bech32m/], ["--to", formatAddress(ZERO_HASH, ZERO_HASH), /has the prefix/], ["--amount", "0", /from 1/],
+    ["--reference", "é".repeat(17), /32 bytes/], ["--expires-in", "61", /1 to 60/], ["--key", "damaged.key", /^--key damaged.key is not valid JSON\n$/],
+  ])) {
+    assert.match((await fixture.runPayment(nodeUrls, flag, value)).errorOutput, message);
+  }
+  assert.ok(!existsSync(join(fixture.directory, "payment")));
+});
+
+test("every changed character of an address is refused", () => {
+  const address = formatAddress(ZERO_HASH, Buffer.alloc(32, 3));
+  for (const [index, original] of [...address].entries()) {
+    for (const character of "0123456789abcdefghijklmnopqrstuvwxyz".replace(original, "")) {
+      assert.throws(() => parseAddress(ZERO_HASH, address.slice(0, index) + character + address.slice(index + 1)));
     }
-  }
-});
-
-test("the equal payment of another key directory is not reported as applied", async () => {
-  for (const extraArguments of [[], ["7"]]) {
-    const orderedSignatures = new Map();
-    const first = await runAgainstMock(() => FINAL, [extraArguments, ["7"], [], ["7"]], false, [], orderedSignatures);
-    assert.deepEqual(first.exitStatuses, [0, 0, 0, 0]);
-    const { exitStatuses, result } = await runAgainstMock(() => FINAL, [extraArguments, ["7"]], false, [], orderedSignatures);
-    assert.deepEqual([exitStatuses, result.status, result.reason], [[1, 1], "unknown", "nonce_conflict"]);
-  }
-});
-
-test("the stale_nonce of another payment keeps an undecided one from being signed on another chain", async () => {
-  const timeout = { status: "unknown", reason: "timeout", retryable: true, retry_after_ms: 0 };
-  const stale = { status: "refused", reason: "stale_nonce", retryable: false };
-  const { submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? stale : timeout),
-    [["7"], ["500", "7"], ["7"], ["8"]], false, [HASH, HASH, "02".repeat(32)]);
-  assert.equal(submissions.length, 7);
-});
-
-test("a final payment is not signed again on another chain, but another one with its nonce is", async () => {
-  const newChainId = "02".repeat(32);
-  const { exitStatuses, submissions } = await runAgainstMock(() => FINAL, [["7"], ["7"], ["500", "7"]], false, [HASH, newChainId, newChainId]);
-  assert.deepEqual([exitStatuses.slice(0, 2), submissions.map((body) => JSON.parse(body).transfers[0].amount)], [[0, 1], ["5000", "500"]]);
-});
-
-test("an equal payment of the new chain does not stand for one of the old chain", async () => {
-  const newChainId = "02".repeat(32);
-  const orderedSignatures = new Map();
-  const getResult = (/** @type {number} */ attemptCount) => {
-    if (attemptCount === 2) orderedSignatures.clear(); // The new chain starts.
-    return FINAL;
-  };
-  const { exitStatuses, submissions } = await runAgainstMock(getResult, [["7"], [], ["7"], []], false,
-    [HASH, newChainId, newChainId, newChainId], orderedSignatures);
-  assert.deepEqual([exitStatuses, submissions.length], [[0, 0, 1, 0], 3]);
-});
-
-test("on a chain from an export, an unrecorded payment with NONCE requires NONCE_CHAIN_ID", async () => {
-  const oldChainId = "02".repeat(32);
-  const { exitStatuses, submissions } = await runAgainstMock((attemptCount) => (attemptCount === 3 ? { status: "unknown" } : FINAL),
-    [["7"], ["7"], ["5000", "7", oldChainId], ["5000", "7", HASH], ["7"], [], ["8"]], false, [], new Map(), { predecessor_chain_id: oldChainId });
-  assert.deepEqual([exitStatuses, submissions.length], [[1, 1, 1, 0, 0, 1, 0], 4]);
-});
-
-test("a permanent refusal of a retry is unknown", async () => {
-  const timeout = { status: "unknown", reason: "timeout", retryable: true, retry_after_ms: 0 };
-  const refusal = { status: "refused", reason: "invalid_signature", retryable: false };
-  const { result, submissions } = await runAgainstMock((attemptCount) => (attemptCount > 5 ? refusal : timeout), [[], ["7"], [], ["7"]]);
-  assert.deepEqual([result.status, submissions.length], ["unknown", 7]);
-});
-
-test("the error for a damaged key file does not quote it", () => {
-  const directory = mkdtempSync(join(tmpdir(), "transfer-"));
-  try {
-    const keyPath = join(directory, "payer.key");
-    writeFileSync(keyPath, `{"seed": ${"ab".repeat(32)}"}`);
-    const script = fileURLToPath(new URL("transfer.js", import.meta.url));
-    const { status, stderr } = spawnSync(process.execPath, [script, "unused", HASH, keyPath, HASH, "5000"], { encoding: "utf8" });
-    assert.deepEqual([status, stderr.includes("abababab")], [1, false]);
-  } finally {
-    rmSync(directory, { recursive: true });
   }
 });

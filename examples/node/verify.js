@@ -1,25 +1,13 @@
 // Verifies a proof file against a trusted genesis, offline.
 // Usage: node verify.js GENESIS_FILE PROOF_FILE [THRESHOLD_PERCENT]
 //
-// The exit status is 0 only if the transfer moved funds and is final at the threshold, 33 by default.
+// The exit status is 0 only if the transfer moved funds and is final at the threshold, 33 by default. A valid proof
+// of another outcome or of an expiry is printed too.
 import console from "node:console";
-import { readFileSync } from "node:fs";
 import process from "node:process";
 
-import { parseJson, requireCondition } from "./encoding.js";
-import { parseGenesis, verifyProof } from "./proof.js";
-
-/**
- * @param {string} path
- * @returns {unknown}
- */
-function readJsonFile(path) {
-  try {
-    return parseJson(readFileSync(path, "utf8").trimStart());
-  } catch (error) {
-    throw new Error(`${path}: ${error}`, { cause: error });
-  }
-}
+import { readJsonFile, requireCondition } from "./encoding.js";
+import { EXPIRY_FILE_VERSION, parseGenesis, verifyProof } from "./proof.js";
 
 /** @param {string[]} parameters */
 function runVerification(parameters) {
@@ -31,9 +19,9 @@ function runVerification(parameters) {
   const threshold = verifyProof(network, proof);
   requireCondition(threshold >= Number(minThreshold), `the threshold is ${threshold}%, expected at least ${minThreshold}%`);
   const { id, outcome, height, index } = proof;
-  const { sender, recipient, amount, nonce } = proof.transfer || {};
-  console.log(JSON.stringify({ id, outcome, height, index, sender, recipient, amount, nonce, threshold_percent: threshold }));
-  requireCondition(outcome === "applied", `the outcome is ${outcome}, so no funds moved`);
+  const status = proof.version === EXPIRY_FILE_VERSION ? "expired" : "final";
+  console.log(JSON.stringify({ status, id, outcome, height, index, ...proof.transfer, threshold_percent: threshold }));
+  requireCondition(outcome === "applied", `the result is ${outcome ?? status}, so no funds moved`);
 }
 
 try {
