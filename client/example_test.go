@@ -38,11 +38,11 @@ func ExampleWallet() {
 func ExampleTransfer() {
 	key, chainID := client.DeriveKey([32]byte{1}), client.Hash{2}
 	signed := client.Transfer{Sender: key.GetPublicKey(), Recipient: client.Address{3}, Amount: 5000, PaymentID: 7, ExpiresAt: 1800000000, MaxFee: 1}
-	_ = signed.Reference.UnmarshalText([]byte("invoice 42"))
+	_ = signed.Reference.UnmarshalText([]byte("invoice 7"))
 	id := signed.Sign(chainID, key)
 	fmt.Printf("%s\n%s\n%x\n", signed.Sender, id, signed.Signature[:])
 	// Output:
 	// cecc1507dc1ddd7295951c290888f095adb9044d1b73d696e6df065d683bd4fc
-	// f72ae5b05fe3d51f63e1fbe8dbfc36e7214fc5da13c7e47588132870cb784554
-	// a927ad96a81acd0912cc413987af0d48d4223f6ee2c26aad2a1ac8bc7c5e9d55415ddd623aabf3035b5e66773bb1241f7b5d917571d19d6ac479198586fcef07
+	// f0b46ccb1c54af6532d009d4fb44f0e22f6d10ac3f6026563047f5311d2993f1
+	// 0ee9888e38718c223b1321c02fb9030cb12c42e8d25182ec16367afc3e34fdb21c54dd88171150339f0a1b281f5fc4dea9f9932a71c30af7cc12e986b4e47f02
 }

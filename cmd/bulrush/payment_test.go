@@ -21,8 +21,9 @@ import (
 )
 
 func TestTransferCommandReportsWhatWasPaid(t *testing.T) {
-	w, recipient := newWorkspace(t), client.GenerateKey().GetPublicKey()
+	w := newWorkspace(t)
 	_, manifest := w.startDevnet(4)
+	recipient := w.runCommand("keygen --out payee.key")
 	nodes, keyFile := manifest.Validators, manifest.Accounts[0].KeyFile
 	const format = "transfer --node %s --key %s --to %s --amount %d --timeout 1m"
 	var commands sync.WaitGroup
@@ -42,24 +43,27 @@ func TestTransferCommandReportsWhatWasPaid(t *testing.T) {
 	}
 
 	// A node that restarts without a quorum still returns the result that it reported.
-	paid := w.requireTransfer(nodes[0].APIURL, keyFile, recipient, 77)
+	const storedFormat = format + " --payment-file paid.json"
+	paid, err := w.tryJSONCommand(storedFormat, nodes[0].APIURL, keyFile, recipient, 77)
+	testutil.RequireNoError(t, err)
 	for _, node := range append(nodes, manifest.Archive) {
 		killDevnetNode(t, node)
 	}
 	w.startNode(nodes[0].Home)
 	w.waitForStatus(nodes[0].APIURL, "no_quorum", 0)
-	resent, err := w.tryJSONCommand(format+" --nonce 5", nodes[0].APIURL, keyFile, recipient, 77)
+	resent, err := w.tryJSONCommand(storedFormat, nodes[0].APIURL, keyFile, recipient, 77)
 	if err != nil || resent != paid {
 		t.Errorf("the resend has result %+v and error %v, expected %+v", resent, err, paid)
 	}
-	w.requireFailure("refused: stale_nonce", format+" --nonce 0", nodes[0].APIURL, keyFile, recipient, 77)
-	w.requireFailure("refused: no_quorum", format+" --nonce 6", nodes[0].APIURL, keyFile, recipient, 77)
+	w.requireFailure("refused: no_quorum", format, nodes[0].APIURL, keyFile, recipient, 77)
 }
 
 func TestObserverWithoutTheBlockDoesNotRefuseAPaidTransfer(t *testing.T) {
 	w := newWorkspace(t)
 	_, _, payee := w.launchFundedNetwork()
-	paid := w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)
+	const format = "transfer --node %s --key payer.key --to %s --amount 5000 --payment-file paid.json"
+	paid, err := w.tryJSONCommand(format, w.getURL(0), payee)
+	testutil.RequireNoError(t, err)
 	w.initializeHome("first", 4, "")
 	observer := w.startNode(getHome("first", 4))
 	w.waitForStatus(w.getURL(4), "observing", w.waitForStatus(w.getURL(0), "voting", 0).Era+3)
@@ -69,17 +73,19 @@ func TestObserverWithoutTheBlockDoesNotRefuseAPaidTransfer(t *testing.T) {
 	if status := w.waitForStatus(w.getURL(4), "observing", 0); status.EarliestHeight <= paid.Height {
 		t.Fatalf("the observer's earliest height is %d, expected more than %d", status.EarliestHeight, paid.Height)
 	}
-	const format = "transfer --node %s --key payer.key --to %s --amount 5000 --nonce 0"
-	w.requireFailure("unknown: nonce_pruned", format, w.getURL(4), payee)
+	w.requireFailure("unknown: pruned", format, w.getURL(4), payee)
 	w.runCommand(format, w.getURL(4)+","+w.getURL(0), payee)
 }
 
-func buildFullRequest(t *testing.T, manifest *devnet.Manifest, account devnet.Account) *bulrushv1.SubmitRequest {
+func buildFullRequest(t *testing.T, manifest *devnet.Manifest, account devnet.Account, parameters *bulrushv1.GetTransferParametersResponse) *bulrushv1.SubmitRequest {
 	key, err := keys.Load(account.KeyFile)
 	testutil.RequireNoError(t, err)
 	request := &bulrushv1.SubmitRequest{TimeoutMs: convert.ToMilliseconds(testTimeout)}
-	for nonce := range uint64(api.MaxSubmitCount) {
-		signed := transfer.Transfer{Sender: account.Address, Recipient: manifest.Accounts[3].Address, Amount: 1, Nonce: nonce}
+	for paymentID := range uint64(api.MaxSubmitCount) {
+		signed := transfer.Transfer{
+			Sender: account.Address, Recipient: manifest.Accounts[3].Address, Amount: 1,
+			PaymentID: paymentID, ExpiresAt: parameters.GetExpiresAt(), MaxFee: parameters.GetFee(),
+		}
 		signed.Sign(manifest.ChainID, key)
 		request.Transfers = append(request.Transfers, convert.EncodeTransfer(&signed))
 	}
@@ -89,9 +95,11 @@ func buildFullRequest(t *testing.T, manifest *devnet.Manifest, account devnet.Ac
 func TestConcurrentFullRequestsAreFinalOrRefused(t *testing.T) {
 	_, manifest := newWorkspace(t).startDevnet(4)
 	service := bulrushv1connect.NewBulrushServiceClient(http.DefaultClient, manifest.Validators[0].APIURL)
+	parameters, err := service.GetTransferParameters(t.Context(), connect.NewRequest(new(bulrushv1.GetTransferParametersRequest)))
+	testutil.RequireNoError(t, err)
 	var requests []*bulrushv1.SubmitRequest
 	for _, account := range manifest.Accounts[:3] {
-		requests = append(requests, buildFullRequest(t, &manifest, account))
+		requests = append(requests, buildFullRequest(t, &manifest, account, parameters.Msg))
 	}
 	var calls sync.WaitGroup
 	for _, request := range requests {
@@ -101,9 +109,9 @@ func TestConcurrentFullRequestsAreFinalOrRefused(t *testing.T) {
 				t.Error(err)
 				return
 			}
-			for nonce, result := range response.Msg.GetResults() {
+			for index, result := range response.Msg.GetResults() {
 				if result.GetStatus() == string(api.StatusUnknown) {
-					t.Errorf("nonce %d is unknown with reason %s", nonce, result.GetReason())
+					t.Errorf("transfer %d is unknown with reason %s", index, result.GetReason())
 					return
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -111,21 +112,22 @@ func (w *workspace) tryCommand(format string, arguments ...any) (string, error) 
 
 var (
 	unavailablePattern = regexp.MustCompile(`node is unavailable: (catching_up|no_quorum|timeout)|status \w+, reason no_quorum`)
-	retryNoncePattern  = regexp.MustCompile(`repeat the command with (--nonce \d+)`)
+	// paymentFileCount names the payment files of tryUntilAvailable.
+	paymentFileCount atomic.Int64
 )
 
 // tryUntilAvailable is tryCommand for a network that has a quorum. A correct node is unavailable after any
-// stall of 2 s. Only on a busy machine the command is then repeated, with the nonce that its error names.
+// stall of 2 s. Only on a busy machine the command is then repeated, a transfer with its payment file.
 func (w *workspace) tryUntilAvailable(format string, arguments ...any) (output string, err error) {
 	w.t.Helper()
-	commandLine, nonceFlag := fmt.Sprintf(format, arguments...), ""
+	commandLine := fmt.Sprintf(format, arguments...)
+	if strings.HasPrefix(commandLine, "transfer ") && !strings.Contains(commandLine, "--payment-file") {
+		commandLine += fmt.Sprintf(" --payment-file payment-%d.json", paymentFileCount.Add(1))
+	}
 	waitUntil(w.t, func() error {
-		output, err = w.tryCommand("%s %s", commandLine, nonceFlag)
+		output, err = w.tryCommand("%s", commandLine)
 		if !unavailablePattern.MatchString(fmt.Sprint(err)) || !w.loadProbe.WasBusy() {
 			return nil
-		}
-		if match := retryNoncePattern.FindStringSubmatch(err.Error()); match != nil {
-			nonceFlag = match[1]
 		}
 		return err
 	})

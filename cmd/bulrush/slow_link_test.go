@@ -60,8 +60,8 @@ func (w *workspace) startLoad(payee string, transfersPerSecond int) (stopLoad fu
 	testutil.RequireNoError(w.t, err)
 	key, err := client.LoadKey(w.getPath("payer.key"))
 	testutil.RequireNoError(w.t, err)
-	var recipient client.Address
-	testutil.RequireNoError(w.t, recipient.UnmarshalText([]byte(payee)))
+	recipient, err := network.ParseAddress(payee)
+	testutil.RequireNoError(w.t, err)
 	sender, err := client.New(client.Config{Nodes: []string{w.getURL(0)}, Network: network, SkipProofs: true})
 	testutil.RequireNoError(w.t, err)
 	wallet, inFlight := sender.NewWallet(key), make(chan struct{}, 2*transfersPerSecond)
@@ -72,7 +72,7 @@ func (w *workspace) startLoad(payee string, transfersPerSecond int) (stopLoad fu
 			for range min(transfersPerSecond/batchesPerSecond, cap(inFlight)-len(inFlight)) {
 				signed, err := wallet.Sign(ctx, recipient, 1)
 				if err != nil {
-					break // The next batch reads the nonce again.
+					break // The next batch reads the block time again.
 				}
 				inFlight <- struct{}{}
 				sender.SubmitAsync(signed, client.SubmitOptions{Timeout: testTimeout}, func(client.Result) { <-inFlight })
@@ -171,7 +171,7 @@ func TestLongValidatorReturnsOverASlowLink(t *testing.T) {
 			stopLoad()
 			w.killProcess(processes[2])
 			w.waitForHeight(0, w.waitForHeight(0, 1)+8)
-			w.waitForOutput("applied", "transfer --node %s --key payee.key --to %s --amount 1 --timeout 1m --nonce 0", w.getURL(slowIndex), payer)
+			w.waitForOutput("applied", "transfer --node %s --key payee.key --to %s --amount 1 --timeout 1m --payment-file refund.json", w.getURL(slowIndex), payer)
 			w.requireNoEvidence(0)
 		})
 	}

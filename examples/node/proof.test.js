@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
 import { readFileSync } from "node:fs";
+import { dirname, join } from "node:path/posix";
 import { test } from "node:test";
 import { URL } from "node:url";
 
@@ -22,6 +23,8 @@ function* generateMutations(value) {
     yield* [value - 1, value + 1, value + 0.5, String(value), null];
   } else if (typeof value === "string" && OUTCOMES.includes(value)) {
     yield* OUTCOMES.filter((outcome) => outcome !== value);
+  } else if (typeof value === "string" && !/^([0-9a-f]{2}){32,}$/.test(value)) {
+    yield* [`${value}1`, `0${value}`, null];
   } else if (typeof value === "string") {
     yield* [value.slice(0, -2), `${value}00`, null];
     for (let index = 0; index < value.length / 2; index++) {
@@ -53,10 +56,14 @@ test("the genesis has the documented chain id", () => {
   assert.throws(() => parseGenesis(extended), /unknown parameter fee/);
 });
 
-for (const [name, expectedThreshold] of Object.entries({ certificate: 48, summit: 32, "summit-bans": 47 })) {
+for (const [name, expectedThreshold] of Object.entries({ certificate: 48, summit: 32, "summit-bans": 47, "rules2/transfer": 41, "rules2/expiry": 41 })) {
+  const network = parseGenesis(readVector(join(dirname(name), "genesis")));
+
   test(`${name} is valid`, () => {
     assert.equal(verifyProof(network, readVector(name)), expectedThreshold);
-    assert.equal(verifyProof(network, { ...readVector(name), transfer: undefined }), expectedThreshold);
+    const verifyWithoutTransfer = () => verifyProof(network, { ...readVector(name), transfer: undefined });
+    if (name.endsWith("expiry")) assert.throws(verifyWithoutTransfer, /transfer.expires_at/);
+    else assert.equal(verifyWithoutTransfer(), expectedThreshold);
   });
 
   test(`${name} needs a quorum`, () => {

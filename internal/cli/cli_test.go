@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -202,5 +203,34 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 	}
 	if height := f.ledger.GetFinalHeight(1); height != 0 {
 		t.Errorf("invalid commands ordered %d blocks", height)
+	}
+}
+
+func TestAmbiguousJSONFilesAreRefused(t *testing.T) {
+	f := newFixture(t)
+	proofPath, paymentPath := f.keyPath+".proof", f.keyPath+".payment"
+	f.ledger.Order(f.ledger.SignTransfer(0, 0, 10))
+	f.expectJSON(true, formatLine(`{"amount":10}`), "proof", f.computeID(0), "--node", f.url, "--out", proofPath)
+	verifyArguments, transferArguments := []string{"verify", proofPath, "--genesis", f.genesisPath}, f.buildTransferArguments(f.url, "--payment-file", paymentPath)
+	f.expectJSON(true, formatLine(`{"amount":10}`), transferArguments...)
+	for _, edit := range []struct {
+		path, name, falseValue string
+		arguments              []string
+	}{
+		{proofPath, "amount", "5000", verifyArguments},
+		{f.genesisPath, "weight", "9", verifyArguments},
+		{f.keyPath, "public_key", strconv.Quote(f.payee), transferArguments},
+		{paymentPath, "expires_at", "9", transferArguments},
+	} {
+		original, err := os.ReadFile(edit.path)
+		testutil.RequireNoError(t, err)
+		for _, secondName := range []string{edit.name, strings.ToUpper(edit.name)} {
+			edited := strings.Replace(string(original), strconv.Quote(edit.name), fmt.Sprintf("%q:%s,%q", edit.name, edit.falseValue, secondName), 1)
+			testutil.RequireNoError(t, os.WriteFile(edit.path, []byte(edited), 0o600))
+			if _, err := f.runCommand(edit.arguments...); err == nil || !strings.Contains(strings.ToLower(err.Error()), strconv.Quote(edit.name)) {
+				t.Errorf("the error for a second field %s in %s is %v, expected one that names it", secondName, edit.path, err)
+			}
+		}
+		testutil.RequireNoError(t, os.WriteFile(edit.path, original, 0o600))
 	}
 }

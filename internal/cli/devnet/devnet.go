@@ -19,6 +19,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 const (
@@ -161,7 +162,8 @@ func runNodes(ctx context.Context, options Options, network *chain.Network) erro
 	}
 	fmt.Fprintf(options.Output, "Ready. Nodes and funded accounts are listed in %s. Press Ctrl-C to stop.\n", manifestPath)
 	fmt.Fprintf(options.Output, "Open a node's URL in a browser, or try:\n  %s transfer --node %s --genesis %s --key %s --to %s --amount 5000\n",
-		options.Invocation, manifest.Validators[0].APIURL, manifest.GenesisFile, manifest.Accounts[0].KeyFile, manifest.Accounts[1].Address)
+		options.Invocation, manifest.Validators[0].APIURL, manifest.GenesisFile, manifest.Accounts[0].KeyFile,
+		types.FormatAddress(manifest.ChainID, manifest.Accounts[1].Address))
 	reportExits(ctx, options, processes)
 	return nil
 }

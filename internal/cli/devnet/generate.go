@@ -29,7 +29,7 @@ const (
 
 	archiveName       = "archive"
 	accountsDirectory = "accounts"
-	// The faucet and the sample transfer have their own accounts, so they use no nonce of a listed one.
+	// The faucet and the sample transfer have their own accounts, so they change no listed one.
 	faucetKeyName = "faucet"
 	sampleKeyName = "sample"
 	// stagingDirectory holds the genesis until every home exists.
