@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -49,4 +50,48 @@ func TestMovedHomeSignsInAStallOnlyAfterAConfirmation(t *testing.T) {
 		requireSigning()
 	}
 	w.requireNoEvidence(0)
+}
+
+// Validators 2 and 3 return from backups that lack a final payment, together with validator 1, which never saw it.
+func TestRestoredThirdWaitsAndKeepsAFinalPayment(t *testing.T) {
+	const intact, absent = 0, 1
+	w := newWorkspace(t)
+	w.eraRounds = 256
+	processes, _, payee := w.launchFundedNetwork()
+	restored := []int{2, 3}
+	for _, index := range []int{absent, 2, 3} {
+		w.stopProcess(processes[index])
+	}
+	for _, index := range restored {
+		nodeHome := getHome("first", index)
+		testutil.RequireNoError(t, os.CopyFS(w.getPath(nodeHome+".backup"), os.DirFS(w.getPath(nodeHome+"/data"))))
+		processes[index] = w.startNode(nodeHome)
+	}
+	for _, index := range []int{intact, 2, 3} {
+		w.waitForStatus(w.getURL(index), "voting", 0)
+	}
+	w.requireTransfer(w.getURL(2), "payer.key", payee, 5000)
+	for _, index := range []int{intact, 2, 3} {
+		w.killProcess(processes[index])
+	}
+	for _, index := range restored {
+		nodeHome := w.getPath(getHome("first", index))
+		testutil.RequireNoError(t, errors.Join(os.RemoveAll(nodeHome+"/data"), os.Rename(nodeHome+".backup", nodeHome+"/data")))
+	}
+	for _, index := range []int{absent, 2, 3} {
+		processes[index] = w.startNode(getHome("first", index))
+	}
+	for _, index := range restored {
+		w.waitForRole(index, "needs_override")
+	}
+
+	w.startNode(getHome("first", intact))
+	w.stopProcess(processes[2])
+	w.runCommand("rebuild-signing-state --home first-2 --accept-risk --response-timeout %s", testTimeout)
+	w.startNode(getHome("first", 2))
+	for index := range 4 {
+		w.waitForStatus(w.getURL(index), "voting", 0)
+		w.waitForBalance(w.getURL(index), payee, 5000)
+	}
+	w.requireNoEvidence(intact)
 }

@@ -190,3 +190,10 @@ func TestRetiredHomeNeitherResumesNorRequests(t *testing.T) {
 		t.Errorf("%+v in state %s, expected no signature and no request", f.GetLeaseStatus(), f.reports.state)
 	}
 }
+
+func TestObserverCannotTakeOver(t *testing.T) {
+	config, _ := newConfig(t, blockstoretest.NewChain(t, 4, 0, 1), 0)
+	config.PublicKey, config.TakesOver = chain.PublicKey{1}, true
+	_, err := Open(config, 0)
+	testutil.CheckErrorContains(t, err, "not in the validator set")
+}

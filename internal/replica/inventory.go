@@ -30,7 +30,7 @@ const (
 type inventory struct {
 	nonce uint64
 	era   chain.Era
-	// hasSigningState is set if the DAG has every unit that the peer has signed in era.
+	// hasSigningState is set if the peer owns its lease, so its DAG has every unit that its key has signed in era.
 	hasSigningState bool
 	// isStalled is set if the peer has received nothing new for noQuorumDelay. It has then discarded
 	// each unit of the requester that is not in its DAG.

@@ -6,6 +6,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -153,6 +154,9 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.scheduler.SetRoundTripFunc(config.Connections.MeasureRoundTrip)
 	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
+	if config.TakesOver && !r.isValidator {
+		return nil, fmt.Errorf("key %s is not in the validator set, so it has no signing lease to take over", config.PublicKey)
+	}
 	r.relayScores, r.distances = broadcast.NewRelayScores(r.self, count), newTopologyState(count)
 	r.aggregation = newAggregationState(&config, r.self)
 	selfID := transport.PeerID(count)

@@ -79,7 +79,8 @@ var samples = map[string]wire.Message{
 	"checkpoint-request": &wire.CheckpointRequest{},
 	"checkpoint":         &wire.Checkpoint{Checkpoint: chaintest.NewCheckpoint()},
 	"startup-query":      &wire.StartupQuery{Nonce: 9, IsAbstaining: true},
-	"startup-response":   &wire.StartupResponse{Nonce: 9, FinalHeight: 11, VoteHeight: 13, Header: chaintest.NewHeader(1, 1)},
+	"lease-request":      &wire.LeaseRequest{Request: &chain.LeaseRequest{Validator: 1, ReplacedEra: 3, Home: chain.HomeID{4}, MaxRules: 2}, MustForward: true},
+	"startup-response":   &wire.StartupResponse{Nonce: 9, FinalHeight: 11, VoteHeight: 13, HasLostData: true, IsStalled: true, Header: chaintest.NewHeader(1, 1)},
 }
 
 func TestMessagesMatchGoldenVectorsAndRoundTrip(t *testing.T) {
