@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-func TestKnownIssueDiskImageGivesItsOldFinalHeight(t *testing.T) {
+func TestLimitDiskImageGivesItsOldFinalHeight(t *testing.T) {
 	node := &blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 10, 1), FS: memfs.New(1)}
 	testutil.RequireNoError(t, Initialize(node.FS, signingDirectory, node.Chain.Network, testkit.NewSigner(4).PublicKey))
 	observer, before := startObserver(t, node)
@@ -26,11 +25,8 @@ func TestKnownIssueDiskImageGivesItsOldFinalHeight(t *testing.T) {
 	observer, after := startObserver(t, node)
 	_, err := observer.Advance(time.Minute)
 	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, "a node without peers cannot distinguish a disk image from a restart", func() error {
-		height, reportedHeight := after.finalHeights[chain.NetworkThreshold], before.finalHeights[chain.NetworkThreshold]
-		if observer.recovery.continuity.AllowsFinalHeight() && height < reportedHeight {
-			return fmt.Errorf("the final height is %d after %d", height, reportedHeight)
-		}
-		return nil
-	})
+	height, reportedHeight := after.finalHeights[chain.NetworkThreshold], before.finalHeights[chain.NetworkThreshold]
+	if !observer.recovery.continuity.AllowsFinalHeight() || height >= reportedHeight {
+		t.Errorf("the final height is %d after %d, although docs/threat-model.md states that it can fall", height, reportedHeight)
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // checkThresholdsAfterLoss runs scenario, whose first fault is a loss of data. It returns an error if the
@@ -67,7 +66,7 @@ func TestValidatorReportsNoLowerThresholdAfterALossOfData(t *testing.T) {
 	}
 }
 
-func TestKnownIssueThresholdFallsAfterALossOfData(t *testing.T) {
+func TestLimitThresholdFallsAfterALossOfData(t *testing.T) {
 	t.Parallel()
 	for name, nodeIndex := range map[string]int{"validator whose peers send no heavier certificate": 0, "observer": 4} {
 		t.Run(name, func(t *testing.T) {
@@ -77,8 +76,9 @@ func TestKnownIssueThresholdFallsAfterALossOfData(t *testing.T) {
 			if scenario.Nodes[nodeIndex].IsArchive = true; nodeIndex != 0 {
 				scenario.Faults = append(scenario.Faults, Fault{Kind: FaultKill, Nodes: []int{0}, Start: 4 * time.Second, Duration: 8 * time.Second})
 			}
-			err := checkThresholdsAfterLoss(t, scenario, 4900*time.Millisecond, nodeIndex == 0)
-			testutil.ExpectFailure(t, "a node that has lost its data cannot know which thresholds it has reported", func() error { return err })
+			if checkThresholdsAfterLoss(t, scenario, 4900*time.Millisecond, nodeIndex == 0) == nil {
+				t.Error("no threshold has fallen, although docs/threat-model.md states that limit")
+			}
 		})
 	}
 }
