@@ -33,3 +33,10 @@ disabled connections. That found a duplicate only if it listened at the register
 Readers passed the time of their frame header to limiters that they share. `rate.Limiter` stores that time even if it is
 older than the last one, and then credits the interval again: with each tenth call 5 ms old, 4 MiB/s admitted 19.9.
 `sharedLimiter` never lets the time fall. Calling `Allow` instead is not enough, since it reads the clock before its lock.
+
+## Measurements
+
+Seven idle validators on loopback, with two homes that swapped roles six times. The standby voted 2.1 to 2.6 s after a
+SIGKILL or SIGSTOP of the holder, and after 8.4 to 8.6 s in the last three swaps, beyond the key's three credits.
+Both processes reported each other within 1.1 s. The simulator's `single_signer` check fails 32 of 200 `failover`
+seeds if any home may resume a lease, and none of 6,200 otherwise.

@@ -28,6 +28,7 @@ refuted that: in a stall one node may have finalized a block that no quorum repo
 Nonces in blocks need no signatures, but add up to 4.8 KB to a block and make each read wait for a block: 0.25 to 0.5 s on
 an idle chain. The read index takes one or two round trips and existed already, so it stays. The wait for two new
 blocks before it only covered peers of earlier releases, and is gone.
+On seven idle validators on loopback, such a read now takes 2.1 ms at a validator and 2.7 ms at a standby (medians of 50).
 
 ## A hole that leases opened
 

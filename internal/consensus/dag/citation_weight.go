@@ -2,7 +2,6 @@ package dag
 
 import "github.com/bulrush-network/bulrush/internal/chain"
 
-
 // FindCitingQuorumVote reports whether a quorum, including creator, cites a unit of creator from era
 // and sequence on, and returns the greatest height that their latest units vote for.
 func (d *DAG) FindCitingQuorumVote(creator chain.ValidatorIndex, era chain.Era, sequence uint32) (height chain.Height, found bool) {

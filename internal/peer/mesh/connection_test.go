@@ -184,7 +184,6 @@ func TestObserverConnectsToFewValidatorsAndRotatesThem(t *testing.T) {
 	})
 }
 
-
 // A preamble with a valid tag, as an eavesdropper could replay it, must not authenticate a connection.
 func TestWrongKeyFailsTheHandshakeInBothDirections(t *testing.T) {
 	t.Parallel()
