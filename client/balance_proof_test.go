@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -57,7 +58,7 @@ func TestBalanceAtTheEdgesOfTheChain(t *testing.T) {
 		if balance, err := client.ProveBalance(t.Context(), getTestAddress(0), before); err != nil || balance.Height != 0 || balance.Balance != rpctest.InitialBalance {
 			t.Errorf("the state before the first block is %+v with error %v, expected the genesis", balance, err)
 		}
-		if _, err := client.ProveBalance(t.Context(), getTestAddress(0), time.Now().Add(time.Hour)); err == nil || !strings.Contains(err.Error(), "future") {
+		if _, err := client.ProveBalance(t.Context(), getTestAddress(0), time.Now().Add(time.Hour)); !errors.Is(err, ErrFutureTime) {
 			t.Errorf("the error for a future time is %v", err)
 		}
 		// A further block can have the time of the last one, so only a later time closes the present.

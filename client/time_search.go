@@ -10,8 +10,11 @@ import (
 	"github.com/bulrush-network/bulrush/types"
 )
 
+// ErrFutureTime is wrapped by the error for a time that neither the chain nor this machine's clock has reached.
+var ErrFutureTime = errors.New("the time is in the future")
+
 // FindLastHeight returns the last block with a time of at most instant, or 0 if the first one is later. It waits until a later
-// block proves that. It fails for a future instant, and for one before the activation of rules version 2 on an upgraded chain.
+// block proves that. It fails with ErrFutureTime, or for a time before the activation of rules version 2 on an upgraded chain.
 func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height, error) {
 	high, err := c.GetFinalHeight(ctx, DefaultThreshold)
 	if err != nil && !errors.Is(err, ErrStale) {
@@ -27,7 +30,7 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 			break
 		}
 		if instant.After(time.Now()) {
-			return 0, fmt.Errorf("the time %s is in the future", instant.Format(time.RFC3339Nano))
+			return 0, fmt.Errorf("%w: block %d is the latest", ErrFutureTime, high)
 		}
 	}
 	for low.Height+1 < high {

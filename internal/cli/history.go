@@ -69,24 +69,24 @@ func (q *historyQuery) validateFlags() error {
 	return nil
 }
 
-// narrowRange limits the heights to --since and --until. A time in the future limits none, so isSelected checks each entry too.
+// narrowRange limits the heights to --since and --until. An --until in the future limits none, so isSelected checks each entry too.
 func (q *historyQuery) narrowRange(ctx context.Context, connected *client.Client) (isEmpty bool, _ error) {
-	now := time.Now()
 	if !q.since.IsZero() {
-		before := q.since.Add(-time.Nanosecond)
-		if before.After(now) {
-			before = now
-		}
-		height, err := connected.FindLastHeight(ctx, before)
-		if err != nil {
+		height, err := connected.FindLastHeight(ctx, q.since.Add(-time.Nanosecond))
+		if errors.Is(err, client.ErrFutureTime) {
+			return true, nil
+		} else if err != nil {
 			return false, fmt.Errorf("--since: %w", err)
 		}
 		q.selected.From = max(q.selected.From, height+1)
 	}
-	if q.until.IsZero() || q.until.After(now) {
+	if q.until.IsZero() {
 		return false, nil
 	}
 	height, err := connected.FindLastHeight(ctx, q.until)
+	if errors.Is(err, client.ErrFutureTime) {
+		return false, nil
+	}
 	if err != nil {
 		return false, fmt.Errorf("--until: %w", err)
 	}
@@ -97,7 +97,7 @@ func (q *historyQuery) narrowRange(ctx context.Context, connected *client.Client
 }
 
 func (q *historyQuery) isSelected(entry *client.HistoryEntry) bool {
-	if entry.Time.Before(q.since) || (!q.until.IsZero() && entry.Time.After(q.until)) {
+	if !q.until.IsZero() && entry.Time.After(q.until) {
 		return false
 	}
 	return !q.command.Flags().Changed("reference") || (entry.Transfer != nil && entry.Transfer.Reference.String() == q.reference)

@@ -81,6 +81,7 @@ func (fullWriter) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 
 func TestFailedOutputDoesNotHideAPayment(t *testing.T) {
 	f, command := newFixture(t), newTransferCommand()
+	f.ledger.AdvanceTime(0)
 	var errorOutput strings.Builder
 	command.SetOut(fullWriter{})
 	command.SetErr(&errorOutput)
