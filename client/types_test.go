@@ -1,8 +1,7 @@
 package client
 
 import (
-	"bytes"
-	"encoding/json"
+	"fmt"
 	"math/rand"
 	"reflect"
 	"testing"
@@ -36,9 +35,17 @@ func TestConstantsEqualThoseOfTheNode(t *testing.T) {
 
 func TestStatusHasEveryFieldOfTheNode(t *testing.T) {
 	isPreserved := func(status api.NodeStatus) bool {
-		original, originalErr := json.Marshal(status)
-		exported, exportedErr := json.Marshal(exportStatus(&status))
-		return originalErr == nil && exportedErr == nil && bytes.Equal(original, exported)
+		original, exported := reflect.ValueOf(status), reflect.ValueOf(exportStatus(&status))
+		for field, value := range original.Fields() {
+			expected, actual := value.Interface(), exported.FieldByName(field.Name)
+			if blockTime, isTime := expected.(Timestamp); isTime {
+				expected = exportTime(blockTime)
+			}
+			if !actual.IsValid() || fmt.Sprint(actual) != fmt.Sprint(expected) {
+				return false
+			}
+		}
+		return true
 	}
 	if err := quick.Check(isPreserved, &quick.Config{Rand: rand.New(rand.NewSource(1))}); err != nil {
 		t.Errorf("NodeStatus or exportStatus lacks a field of api.NodeStatus: %v", err)
