@@ -32,9 +32,10 @@ type Commit struct {
 	NextValidatorsHash Hash
 	// StateRoot covers every account after the block. Package accountproof defines it.
 	StateRoot Hash
-	// SealEndTime, in Unix seconds, and SealEndID are the first transfer key that is not sealed.
+	// SealEndTime is the expiry, in Unix seconds, of the first transfer key that is not sealed.
 	SealEndTime uint64
-	SealEndID   Hash
+	// SealEndID is the id of that key.
+	SealEndID Hash
 	// SealRoot covers the range of expired transfers that the block seals.
 	SealRoot Hash
 }

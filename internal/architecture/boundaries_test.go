@@ -109,7 +109,8 @@ func isNondeterministic(node ast.Node, reference string) bool {
 	name := strings.TrimPrefix(path.Ext(reference), ".")
 	switch importPath {
 	case "time":
-		return !slices.Contains([]string{"Duration", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}, name)
+		// These types, units and conversions read no clock.
+		return !slices.Contains([]string{"Time", "UnixMilli", "Duration", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}, name)
 	case "math/rand/v2":
 		return !slices.Contains([]string{"Rand", "New", "NewPCG", "NewChaCha8"}, name)
 	case "log/slog":

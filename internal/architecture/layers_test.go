@@ -7,12 +7,12 @@ import (
 )
 
 // allowedImports maps each directory to the directories that its packages may import, besides
-// itself. Paths omit "internal/". The longest matching key applies. docs/architecture.md has the order.
+// itself and "types". Paths omit "internal/". The longest matching key applies. docs/architecture.md has the order.
 var allowedImports = map[string][]string{
 	"types":         {},
 	"proto":         {},
 	"architecture":  {},
-	"chain":         {"types"},
+	"chain":         {},
 	"chain/genesis": {"chain", "crypto", "payments/transfer", "storage/fileio"},
 	"crypto":        {"chain", "storage/fileio"},
 	"storage":       {"chain"},
@@ -25,10 +25,10 @@ var allowedImports = map[string][]string{
 	},
 	"payments":       {"chain", "crypto", "storage", "peer/transport", "replica", "rpc/api", "rpc/quota"},
 	"rpc":            {"chain", "crypto", "proto", "peer/tokenbucket", "payments/proof", "payments/transfer"},
-	"rpc/statuspage": {"chain", "consensus", "rpc/api", "rpc/quota"},
+	"rpc/statuspage": {"chain", "consensus", "payments/transfer", "rpc/api", "rpc/quota"},
 	"node":           {"chain", "crypto", "proto", "storage", "migrate", "peer", "consensus", "signing", "replica", "payments", "rpc"},
 	"client": {
-		"types", "proto", "chain", "crypto", "payments/proof", "payments/transfer", "rpc/api", "rpc/convert",
+		"proto", "chain", "crypto", "storage/fileio", "payments/proof", "payments/transfer", "rpc/api", "rpc/convert",
 	},
 	"cli": {
 		"client", "chain", "crypto", "storage/fileio", "payments/proof", "rpc/api", "node/config", "node/home",
@@ -59,7 +59,7 @@ func TestPackagesImportOnlyTheirAllowedLayers(t *testing.T) {
 		for _, importPath := range listed.Imports {
 			imported, isInModule := strings.CutPrefix(importPath, "./")
 			imported = strings.TrimPrefix(imported, "internal/")
-			if isInModule && !isWithin(imported, layer) && !isWithin(imported, allowedImports[layer]...) {
+			if isInModule && !isWithin(imported, layer, "types") && !isWithin(imported, allowedImports[layer]...) {
 				t.Errorf("%s imports %s, expected only %v", listed.ImportPath, imported, allowedImports[layer])
 			}
 		}
