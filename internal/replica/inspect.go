@@ -38,7 +38,8 @@ func (r *Replica) evaluateValidatorState() (State, string) {
 		return StateHalted, r.reports.haltReason
 	case r.config.IsRetired && r.isStarted() && !r.catchUp.IsActive():
 		return StateHalted, "retired: this home was exported for a new genesis, so it signs nothing more"
-	case r.standby.isActive:
+	// Before its start-up query is complete, a standby reports no new heights.
+	case r.standby.isActive && r.isStarted():
 		return r.evaluateObserverState()
 	case r.catchUp.IsActive():
 		return StateCatchingUp, "fetching certified blocks or a snapshot"

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 )
 
@@ -68,6 +69,9 @@ func (r *run) recordFinalTimes(reporter *node, height chain.Height) {
 // checkFreshness checks that a node in service has executed every entry that was final freshness.MaxAge ago. Block
 // times can lead the right time by the error of the fastest clock, and the node's own clock can hide as much as it lags.
 func (n *node) checkFreshness() {
+	if n.state.IsInService() && n.continuity != replica.ContinuityVerified {
+		n.recordViolation(CheckFreshness, "is in state %s before it has caught up with its start", n.state)
+	}
 	blocks, height := n.run.payloadBlocks, n.store.GetLastCommit().Height
 	// Over a third of the weight can finalize a recent block on another branch.
 	if n.run.safeThreshold > chain.NetworkThreshold+1 || !n.state.IsInService() || len(blocks) == 0 || blocks[len(blocks)-1].height <= height {
