@@ -112,12 +112,6 @@ func preferFirstNode(client *Client) {
 	}
 }
 
-// postponeHedges prevents every hedge, whatever the latencies are.
-func postponeHedges(client *Client) {
-	hedging := &client.submitter.hedging
-	hedging.delay, hedging.minDelay, hedging.maxDelay = time.Hour, time.Hour, time.Hour
-}
-
 func findNode(client *Client, index int) *node {
 	for _, member := range client.nodes.nodes {
 		if member.index == index {

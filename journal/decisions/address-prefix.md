@@ -21,4 +21,4 @@ A new key therefore prints with the bare prefix `br`, which has the checksum but
 
 API responses, proof files and `devnet.json` keep hex. Programs hash those bytes, and stored files must stay valid.
 
-The encoder is about 100 lines, written from the definition in BIP 350 and checked with its vectors. The Go libraries for it come with a Bitcoin module.
+The encoder is about 100 lines, written from the definition in BIP 350 and checked with its vectors.

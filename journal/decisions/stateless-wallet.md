@@ -43,7 +43,7 @@ Expiries count as progress of the route. Otherwise the backlog of a stall would 
 
 | Option | Result |
 | --- | --- |
-| always one call per batch | About 20 open calls per node and client, each a connection over HTTP/1.1. Nodes allow 512. |
+| always one call per batch | By the batch interval, about 20 open calls per node and client, each a connection over HTTP/1.1. Nodes allow 512. |
 | a stream, and calls after it fails | A proxy that buffers requests never fails the stream: it hangs. |
 | **calls until the node has responded on a stream** | Chosen. The first payment waits for nothing, and both paths run all the time. |
 
