@@ -28,11 +28,15 @@ func getRemainingTime(ctx context.Context) time.Duration {
 	return max(time.Until(deadline), time.Millisecond)
 }
 
+func hasTimeForRetry(ctx context.Context) bool {
+	return ctx.Err() == nil && getRemainingTime(ctx) > 2*retryDelay
+}
+
 // shouldRetry reports whether the cause of reason ends by itself and ctx leaves time for another attempt.
 func shouldRetry(ctx context.Context, reason client.Reason) bool {
 	switch reason {
 	case client.ReasonCatchingUp, client.ReasonOverloaded, client.ReasonNotYetValid, client.ReasonUpgrading:
-		return ctx.Err() == nil && getRemainingTime(ctx) > 2*retryDelay
+		return hasTimeForRetry(ctx)
 	default:
 		return false
 	}
@@ -100,17 +104,7 @@ func (p *payment) sendPayment(ctx context.Context, recipientText string) (client
 
 // retryTransfer resends the transfer of result after each refusal that ends by itself.
 func (p *payment) retryTransfer(ctx context.Context, result client.Result) client.Result {
-	for hasWaitedForBlocks := false; !result.IsTerminal(); {
-		if dependsOnBalance(result.Reason) && !hasWaitedForBlocks {
-			// The node may lack the block that funded the sender. This read waits for every block that was final before it.
-			hasWaitedForBlocks = true
-			account, err := p.client.GetAccount(ctx, result.Transfer.Sender)
-			if err != nil || !account.Exists {
-				break
-			}
-		} else if !shouldRetry(ctx, result.Reason) {
-			break
-		}
+	for !result.IsTerminal() && (shouldRetry(ctx, result.Reason) || p.isRefusalOutdated(ctx, result)) {
 		time.Sleep(retryDelay)
 		mayBeAccepted := result.Status == client.StatusUnknown
 		if result = p.client.Submit(p.command.Context(), result.Transfer, p.buildOptions(ctx)); mayBeAccepted && !result.IsTerminal() {
@@ -120,8 +114,13 @@ func (p *payment) retryTransfer(ctx context.Context, result client.Result) clien
 	return result
 }
 
-func dependsOnBalance(reason client.Reason) bool {
-	return reason == client.ReasonUnknownSender || reason == client.ReasonInsufficientFunds
+// isRefusalOutdated reports whether a proved read has the funds that a node has missed, as one does that lacks the latest block.
+func (p *payment) isRefusalOutdated(ctx context.Context, result client.Result) bool {
+	if result.Reason != client.ReasonUnknownSender && result.Reason != client.ReasonInsufficientFunds {
+		return false
+	}
+	account, err := p.client.GetAccount(ctx, result.Transfer.Sender)
+	return err == nil && account.SpendableBalance >= result.Transfer.Amount+result.Transfer.MaxFee && hasTimeForRetry(ctx)
 }
 
 // reportResult adds the way to obtain a terminal result.

@@ -204,14 +204,15 @@ func TestTransferRetriesOnlyRefusalsThatEndByThemselves(t *testing.T) {
 	for _, test := range []struct {
 		reason         api.Reason
 		refusalCount   int64
+		amount         string
 		expectedStatus client.Status
 	}{
-		{api.ReasonCatchingUp, 2, client.StatusFinal}, {api.ReasonOverloaded, 1, client.StatusFinal}, {api.ReasonNotYetValid, 1, client.StatusFinal},
-		{api.ReasonUnknownSender, 1, client.StatusFinal}, {api.ReasonInsufficientFunds, 1, client.StatusFinal},
-		{api.ReasonUnknownSender, 100, client.StatusRefused}, {api.ReasonNoQuorum, 1, client.StatusRefused},
+		{api.ReasonCatchingUp, 2, "10", client.StatusFinal}, {api.ReasonOverloaded, 1, "10", client.StatusFinal}, {api.ReasonNotYetValid, 1, "10", client.StatusFinal},
+		{api.ReasonUnknownSender, 2, "10", client.StatusFinal}, {api.ReasonInsufficientFunds, 1, "10", client.StatusFinal},
+		{api.ReasonInsufficientFunds, 1, "2000000", client.StatusRefused}, {api.ReasonNoQuorum, 1, "10", client.StatusRefused},
 	} {
 		f := newPaymentFixture(t)
-		if fields, err := f.runTransfer(f.startRefusingNode(test.reason, test.refusalCount)); fields["status"] != string(test.expectedStatus) {
+		if fields, err := f.runTransfer(f.startRefusingNode(test.reason, test.refusalCount), "--amount", test.amount); fields["status"] != string(test.expectedStatus) {
 			t.Errorf("for %+v the fields are %v with error %v", test, fields, err)
 		}
 	}
