@@ -59,8 +59,8 @@ func readAttachments(reader *codec.Reader) (a attachments) {
 // getLevelBytes returns the size of the entries of recent, which may be nil.
 func getLevelBytes(recent *recentChanges) (size int) {
 	for depth := 0; recent != nil && depth < accountproof.LevelCount; depth++ {
-		created, changed := recent.GetEntries(depth)
-		size += levelHeaderSize + len(created) + len(changed)
+		createdSize, changedSize := recent.GetEntrySizes(depth)
+		size += levelHeaderSize + createdSize + changedSize
 	}
 	return size
 }
@@ -69,12 +69,16 @@ func getLevelBytes(recent *recentChanges) (size int) {
 func (s *store) writeLevels(a *attachments, recent *recentChanges, pacer *pacer) (err error) {
 	previous := s.catalog.getNewest()
 	for depth := 0; recent != nil && depth < len(a.levels); depth++ {
-		created, changed := recent.GetEntries(depth)
+		createdSize, changedSize := recent.GetEntrySizes(depth)
 		if roots := previous.manifest.roots; roots != nil && recent.HasEqualLevel(roots, depth) {
 			a.levels[depth] = previous.attachments.levels[depth]
-		} else if size := len(created) + len(changed); size > 0 {
-			header := binary.BigEndian.AppendUint64(nil, uint64(len(created)))
-			content := io.MultiReader(bytes.NewReader(header), bytes.NewReader(created), bytes.NewReader(changed))
+		} else if size := createdSize + changedSize; size > 0 {
+			created, changed := recent.ListEntries(depth)
+			readers := []io.Reader{bytes.NewReader(binary.BigEndian.AppendUint64(nil, uint64(createdSize)))}
+			for _, part := range slices.Concat(created, changed) {
+				readers = append(readers, bytes.NewReader(part))
+			}
+			content := io.MultiReader(readers...)
 			if a.levels[depth], _, err = s.writeAttachment(changesFilePrefix, content, levelHeaderSize+size, false, pacer); err != nil {
 				return err
 			}

@@ -141,8 +141,14 @@ func (t *Tree) GetPath(index int) []chain.Hash {
 
 // VerifyPath reports whether path proves that leaf is at index among the count leaves under root.
 func VerifyPath(root, leaf chain.Hash, index, count uint32, path []chain.Hash) bool {
+	computed, isComplete := ComputePathRoot(leaf, index, count, path)
+	return isComplete && computed == root
+}
+
+// ComputePathRoot returns the root for which VerifyPath is true. isComplete is false if there is none.
+func ComputePathRoot(leaf chain.Hash, index, count uint32, path []chain.Hash) (root chain.Hash, isComplete bool) {
 	if index >= count {
-		return false
+		return chain.Hash{}, false
 	}
 	node := leaf
 	for lastIndex := count - 1; lastIndex > 0; index, lastIndex = index/2, lastIndex/2 {
@@ -150,7 +156,7 @@ func VerifyPath(root, leaf chain.Hash, index, count uint32, path []chain.Hash) b
 			continue
 		}
 		if len(path) == 0 {
-			return false
+			return chain.Hash{}, false
 		}
 		if index%2 == 0 {
 			node = hashNode(&node, &path[0])
@@ -159,5 +165,5 @@ func VerifyPath(root, leaf chain.Hash, index, count uint32, path []chain.Hash) b
 		}
 		path = path[1:]
 	}
-	return len(path) == 0 && hashRoot(count, node) == root
+	return hashRoot(count, node), len(path) == 0
 }

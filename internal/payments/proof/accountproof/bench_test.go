@@ -33,7 +33,7 @@ func BenchmarkAddBlock(b *testing.B) {
 	for _, load := range []struct {
 		accountCount, blockSize int
 		isUniform               bool
-	}{{1e6, 150, false}, {1e6, 4000, false}, {1e7, 150, false}, {1e7, 4000, false}, {1e7, 4000, true}} {
+	}{{1e6, 300, false}, {1e6, 1500, false}, {1e6, 4000, false}, {1e7, 300, false}, {1e7, 1500, false}, {1e7, 4000, false}, {1e7, 4000, true}} {
 		b.Run(fmt.Sprintf("accounts=%d/block=%d/uniform=%t", load.accountCount, load.blockSize, load.isUniform), func(b *testing.B) {
 			random, blocks := rand.New(rand.NewPCG(1, 1)), make([]accountproof.BlockChanges, interval)
 			for index := range blocks {
@@ -52,10 +52,14 @@ func BenchmarkAddBlock(b *testing.B) {
 					maxDuration = max(maxDuration, time.Since(start))
 				}
 			}
-			_, frozen := changes.GetEntries(accountproof.LevelCount - 1)
+			entrySize := 0
+			for depth := range accountproof.LevelCount {
+				_, changedSize := changes.GetEntrySizes(depth)
+				entrySize += changedSize
+			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(blocks)*load.blockSize), "ns/transfer")
 			b.ReportMetric(maxDuration.Seconds()*1000, "max-block-ms")
-			b.ReportMetric(float64(len(frozen))/1e6, "entries-MB")
+			b.ReportMetric(float64(entrySize)/1e6, "entries-MB")
 		})
 	}
 }

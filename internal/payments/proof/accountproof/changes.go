@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -13,19 +14,25 @@ import (
 const (
 	// LevelCount is the number of levels of Changes.
 	LevelCount = 6
-	// frozenLevel has the changes up to a snapshot whose root is not committed yet.
-	frozenLevel = LevelCount - 1
+	// activeLevelCount is the number of levels with changes after the last snapshot height. The others are frozen:
+	// they have the changes up to a snapshot whose root is not committed yet.
+	activeLevelCount = 4
+	// firstKeptLevel is the newest level that is frozen at a snapshot height. It absorbs the newer ones.
+	firstKeptLevel = 2*activeLevelCount - LevelCount
 )
 
-// level holds the accounts that consecutive blocks created, and the last records of those that they changed.
-type level struct{ created, changed run }
+// prefixBitCounts has, for each level, the number of leading key bits that select one of its runs.
+var prefixBitCounts = [LevelCount]int{0, 2, 4, 7, 4, 7}
+
+// levelTrees holds one tree per level, from newest to oldest.
+type levelTrees [LevelCount]*runTree
 
 // Changes is the preimage of a state root, with the accounts that changed after the base. It is immutable.
 //
-// Each block is merged into level 0. Every radix^n blocks, the levels below n are merged into level n. The radix
-// is the fifth root of the snapshot interval, 4 by default. At a snapshot height they all become the frozen
-// level, which is dropped when that snapshot becomes the base. More levels would lengthen a proof, and fewer
-// would hash an entry more often (journal/decisions/account-proofs.md).
+// A block changes one run of each active level, so all blocks do about the same work. Its height selects one
+// key prefix. Its changes are merged into level 0, and the entries with that prefix move on to the next
+// level. More levels would lengthen a proof, and fewer would hash an entry more often
+// (journal/decisions/ledger-cost.md).
 type Changes struct {
 	// ActivationHeight is the height of the last state before rules version 2, which is the first base.
 	ActivationHeight chain.Height
@@ -33,8 +40,8 @@ type Changes struct {
 
 	// activationRoot and baseRoot are the hashes of the summaries at those heights.
 	activationRoot, baseRoot chain.Hash
-	// levels is ordered from newest to oldest.
-	levels [LevelCount]level
+	// created has entries of createdFormat, and changed has those of changedFormat.
+	created, changed levelTrees
 }
 
 // NewChanges returns the changes before the first block of rules version 2.
@@ -53,18 +60,21 @@ type BlockChanges struct {
 	FirstNewIndex uint32
 }
 
-func (b *BlockChanges) encodeChanged() []byte {
-	order := make([]uint64, b.ChangeCount)
-	for position := range order {
+// encodeChanged returns sorted entries in the memory of buffers.
+func (b *BlockChanges) encodeChanged(buffers *mergeBuffers) []byte {
+	order := buffers.order[:0]
+	for position := range b.ChangeCount {
 		index, _, _ := b.GetChange(position)
-		order[position] = uint64(index)<<32 | uint64(position)
+		order = append(order, uint64(getChangedKey(index))<<32|uint64(position))
 	}
-	slices.Sort(order)
-	entries := make([]byte, 0, len(order)*changedFormat.entrySize)
-	for _, item := range order {
-		index, balance, counter := b.GetChange(int(uint32(item)))
-		entries = binary.BigEndian.AppendUint32(entries, index)
-		entries = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, balance), counter)
+	buffers.order, buffers.spareOrder = sortByHighHalf(order, slices.Grow(buffers.spareOrder[:0], len(order))[:len(order)])
+	entries := buffers.takeBuffer(len(order) * changedEntrySize)
+	for rank, item := range buffers.order {
+		_, balance, counter := b.GetChange(int(uint32(item)))
+		entry := (*[changedEntrySize]byte)(entries[rank*changedEntrySize:])
+		binary.BigEndian.PutUint32(entry[:], uint32(item>>32))
+		binary.BigEndian.PutUint64(entry[indexSize:], balance)
+		binary.BigEndian.PutUint64(entry[indexSize+8:], counter)
 	}
 	return entries
 }
@@ -82,34 +92,48 @@ func (b *BlockChanges) encodeCreated() []byte {
 func (c *Changes) AddBlock(commit *chain.Commit, snapshotInterval chain.Height, block *BlockChanges) *Changes {
 	next := *c
 	if commit.SnapshotHeight > c.BaseHeight {
-		next.BaseHeight, next.baseRoot, next.levels[frozenLevel] = commit.SnapshotHeight, commit.SnapshotRoot, level{}
+		next.BaseHeight, next.baseRoot = commit.SnapshotHeight, commit.SnapshotRoot
+		clear(next.created[activeLevelCount:])
+		clear(next.changed[activeLevelCount:])
 	}
-	created, changed := block.encodeCreated(), block.encodeChanged()
-	target := getTargetLevel(commit.Height, snapshotInterval)
-	for depth := range target {
-		created = createdFormat.mergeEntries(next.levels[depth].created.entries, created)
-		changed = changedFormat.mergeEntries(next.levels[depth].changed.entries, changed)
-		next.levels[depth] = level{}
+	buffers := mergeBufferPool.Get().(*mergeBuffers)
+	defer mergeBufferPool.Put(buffers)
+	if commit.Height%snapshotInterval == 0 {
+		next.created.freezeLevels(createdFormat, block.encodeCreated(), buffers)
+		next.changed.freezeLevels(changedFormat, block.encodeChanged(buffers), buffers)
+	} else {
+		// The reversal selects each prefix of n bits once in 2^n blocks.
+		firstByte := bits.Reverse8(uint8(commit.Height))
+		next.created.addEntries(createdFormat, block.encodeCreated(), firstByte, buffers)
+		next.changed.addEntries(changedFormat, block.encodeChanged(buffers), firstByte, buffers)
 	}
-	extended := &next.levels[target]
-	extended.created, extended.changed = createdFormat.extendRun(extended.created, created), changedFormat.extendRun(extended.changed, changed)
 	return &next
 }
 
-// getTargetLevel returns the level that absorbs the block at height and all lower levels.
-func getTargetLevel(height, snapshotInterval chain.Height) (depth int) {
-	offset, radix := height%snapshotInterval, chain.Height(2)
-	if offset == 0 {
-		return frozenLevel
+// addEntries merges entries into level 0. In each active level, it moves the entries of the next level's run for firstByte there.
+func (l *levelTrees) addEntries(f runFormat, entries []byte, firstByte byte, buffers *mergeBuffers) {
+	for depth := range activeLevelCount {
+		prefix := newKeyPrefix(firstByte, depth)
+		merged := f.mergeEntries(l[depth].findRun(prefix).entries, entries, buffers)
+		isChanged, start, end := len(entries) > 0, 0, 0
+		if depth+1 < activeLevelCount {
+			start, end = f.findPrefixRange(merged, newKeyPrefix(firstByte, depth+1))
+		}
+		if entries = merged[start:end]; isChanged || len(entries) > 0 {
+			l[depth] = l[depth].replaceRun(prefix, f.buildRun(merged[:start], merged[end:]))
+		}
 	}
-	for radix*radix*radix*radix*radix < snapshotInterval {
-		radix++
+}
+
+// freezeLevels moves entries and all active levels to the frozen ones, which must be empty. A node that
+// restores the snapshot knows only their roots, so no later block changes them.
+func (l *levelTrees) freezeLevels(f runFormat, entries []byte, buffers *mergeBuffers) {
+	for _, tree := range l[:firstKeptLevel] {
+		entries = f.mergeEntries(bytes.Join(tree.appendRunEntries(nil), nil), entries, buffers)
 	}
-	// offset is below the fifth power, so depth is below frozenLevel.
-	for ; offset%radix == 0; offset /= radix {
-		depth++
-	}
-	return depth
+	l[firstKeptLevel] = l[firstKeptLevel].extendRuns(f, firstKeptLevel, bytes.Clone(entries), buffers)
+	copy(l[activeLevelCount:], l[firstKeptLevel:activeLevelCount])
+	clear(l[:activeLevelCount])
 }
 
 // ComputeStateRoot returns the value of chain.Commit.StateRoot.
@@ -124,8 +148,9 @@ const RootsSize = 2*8 + (2+2*LevelCount)*hashSize
 func (c *Changes) AppendRoots(buffer []byte) []byte {
 	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(c.ActivationHeight)), c.activationRoot[:]...)
 	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(c.BaseHeight)), c.baseRoot[:]...)
-	for depth := range c.levels {
-		buffer = append(append(buffer, c.levels[depth].created.root[:]...), c.levels[depth].changed.root[:]...)
+	for depth := range LevelCount {
+		created, changed := c.created[depth].getRoot(), c.changed[depth].getRoot()
+		buffer = append(append(buffer, created[:]...), changed[:]...)
 	}
 	return buffer
 }
@@ -137,8 +162,8 @@ func ReadRoots(reader *codec.Reader) *Changes {
 		ActivationHeight: chain.Height(reader.ReadUint64()), activationRoot: chain.ReadHash(reader),
 		BaseHeight: chain.Height(reader.ReadUint64()), baseRoot: chain.ReadHash(reader),
 	}
-	for depth := range c.levels {
-		c.levels[depth] = level{created: run{root: chain.ReadHash(reader)}, changed: run{root: chain.ReadHash(reader)}}
+	for depth := range LevelCount {
+		c.created[depth], c.changed[depth] = newOpaqueTree(chain.ReadHash(reader)), newOpaqueTree(chain.ReadHash(reader))
 	}
 	return c
 }
@@ -148,19 +173,24 @@ func (c *Changes) OmitEntries() *Changes { return ReadRoots(codec.NewReader(c.Ap
 
 // HasEqualLevel reports whether c and other have the same roots at depth.
 func (c *Changes) HasEqualLevel(other *Changes, depth int) bool {
-	a, b := &c.levels[depth], &other.levels[depth]
-	return a.created.root == b.created.root && a.changed.root == b.changed.root
+	return c.created[depth].getRoot() == other.created[depth].getRoot() && c.changed[depth].getRoot() == other.changed[depth].getRoot()
 }
 
-// GetEntries returns the stored form of the level at depth. Both lists are empty if they are unknown.
-func (c *Changes) GetEntries(depth int) (created, changed []byte) {
-	return c.levels[depth].created.entries, c.levels[depth].changed.entries
+// GetEntrySizes returns the sizes in bytes of the results of ListEntries.
+func (c *Changes) GetEntrySizes(depth int) (created, changed int) {
+	return c.created[depth].getSize(), c.changed[depth].getSize()
 }
 
-// AttachEntries returns c with the results of GetEntries at depth, which it retains. It fails unless they match the roots.
+// ListEntries returns the stored form of the level at depth, in parts. Both lists are empty if they are unknown.
+func (c *Changes) ListEntries(depth int) (created, changed [][]byte) {
+	return c.created[depth].appendRunEntries(nil), c.changed[depth].appendRunEntries(nil)
+}
+
+// AttachEntries returns c with the concatenated results of ListEntries at depth. It fails unless they match the roots.
 func (c *Changes) AttachEntries(depth int, created, changed []byte) (*Changes, error) {
-	next := *c
-	next.levels[depth] = level{created: createdFormat.buildRun(created), changed: changedFormat.buildRun(changed)}
+	next, empty := *c, (*runTree)(nil)
+	next.created[depth] = empty.extendRuns(createdFormat, depth, created, new(mergeBuffers))
+	next.changed[depth] = empty.extendRuns(changedFormat, depth, changed, new(mergeBuffers))
 	if !next.HasEqualLevel(c, depth) {
 		return nil, fmt.Errorf("the entries of level %d do not match its roots", depth)
 	}

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	// snapshotInterval gives a radix of 2.
 	snapshotInterval = 32
 	initialCount     = 300
 	// fullHeight has changes in every level.
@@ -201,7 +200,8 @@ func TestEntriesAreAttachedOnlyIfTheyMatchTheirRoots(t *testing.T) {
 		if _, err := c.base.ProveCurrent(loaded, getAddress(len(c.accounts))); !errors.Is(err, accountproof.ErrChangesUnknown) {
 			t.Fatalf("the error without level %d is %v, expected %v", depth, err, accountproof.ErrChangesUnknown)
 		}
-		created, changed := c.changes.GetEntries(depth)
+		createdParts, changedParts := c.changes.ListEntries(depth)
+		created, changed := slices.Concat(createdParts...), slices.Concat(changedParts...)
 		_, err := loaded.AttachEntries(depth, created, changed[:len(changed)-1])
 		testutil.CheckErrorContains(t, err, "do not match")
 		loaded, err = loaded.AttachEntries(depth, created, changed)

@@ -13,6 +13,9 @@ import (
 // ErrChangesUnknown reports that a proof needs a level of which only the roots are known.
 var ErrChangesUnknown = errors.New("the changes since the committed snapshot are not all known")
 
+// noChanges has no entries, for the proof of a stored state.
+var noChanges = new(Changes)
+
 // Source reads the accounts of one state.
 type Source interface {
 	FindAccount(address chain.PublicKey) (index uint32, exists bool, err error)
@@ -31,17 +34,17 @@ type State struct {
 
 // ProveCurrent returns the proof of address after changes, whose base is s. The commit with the state root of changes verifies it.
 func (s *State) ProveCurrent(changes *Changes, address chain.PublicKey) ([]byte, error) {
-	return s.proveAccount(changes.AppendRoots([]byte{kindCurrent}), changes.levels[:], address)
+	return s.proveAccount(changes.AppendRoots([]byte{kindCurrent}), changes, address)
 }
 
 // ProveActivation returns the proof of address in s, which is the activation state. The commit with the state root of changes verifies it.
 func (s *State) ProveActivation(changes *Changes, address chain.PublicKey) ([]byte, error) {
-	return s.proveAccount(changes.AppendRoots([]byte{kindActivation}), nil, address)
+	return s.proveAccount(changes.AppendRoots([]byte{kindActivation}), noChanges, address)
 }
 
 // ProveSnapshot returns the proof of address in s. Any commit that names s as its snapshot verifies it.
 func (s *State) ProveSnapshot(address chain.PublicKey) ([]byte, error) {
-	return s.proveAccount([]byte{kindSnapshot}, nil, address)
+	return s.proveAccount([]byte{kindSnapshot}, noChanges, address)
 }
 
 // proofWriter builds a proof, and keeps its first error.
@@ -59,10 +62,10 @@ func (w *proofWriter) appendPath(path []chain.Hash) {
 	}
 }
 
-func (s *State) proveAccount(header []byte, levels []level, address chain.PublicKey) ([]byte, error) {
+func (s *State) proveAccount(header []byte, changes *Changes, address chain.PublicKey) ([]byte, error) {
 	w := &proofWriter{encoded: s.appendSummary(header)}
-	if index, exists := w.proveIndex(s, levels, address); exists {
-		w.proveRecord(s, levels, index)
+	if index, exists := w.proveIndex(s, changes, address); exists {
+		w.proveRecord(s, changes, index)
 	}
 	if len(w.encoded) > MaxSize {
 		w.recordError(fmt.Errorf("the proof has %d bytes, expected at most %d", len(w.encoded), MaxSize))
@@ -73,7 +76,7 @@ func (s *State) proveAccount(header []byte, levels []level, address chain.Public
 	return w.encoded, nil
 }
 
-func (w *proofWriter) proveIndex(base *State, levels []level, address chain.PublicKey) (index uint32, exists bool) {
+func (w *proofWriter) proveIndex(base *State, changes *Changes, address chain.PublicKey) (index uint32, exists bool) {
 	index, isInBase, err := base.Source.FindAccount(address)
 	if err != nil {
 		w.recordError(err)
@@ -84,8 +87,8 @@ func (w *proofWriter) proveIndex(base *State, levels []level, address chain.Publ
 		w.proveItem(base, base.locateAddress(index))
 		return index, true
 	}
-	for depth := range levels {
-		if value := w.proveKey(createdFormat, &levels[depth].created, address[:]); value != nil {
+	for depth := range LevelCount {
+		if value := w.proveKey(createdFormat, changes.created[depth], depth, address[:]); value != nil {
 			return binary.BigEndian.Uint32(value), true
 		}
 	}
@@ -93,9 +96,9 @@ func (w *proofWriter) proveIndex(base *State, levels []level, address chain.Publ
 	return 0, false
 }
 
-func (w *proofWriter) proveRecord(base *State, levels []level, index uint32) {
-	for depth := range levels {
-		if w.proveKey(changedFormat, &levels[depth].changed, binary.BigEndian.AppendUint32(nil, index)) != nil {
+func (w *proofWriter) proveRecord(base *State, changes *Changes, index uint32) {
+	for depth := range LevelCount {
+		if w.proveKey(changedFormat, changes.changed[depth], depth, encodeChangedKey(index)) != nil {
 			return
 		}
 	}

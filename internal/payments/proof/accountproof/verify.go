@@ -75,12 +75,12 @@ func (r proofReader) verifyRoots(commit *chain.Commit) *Changes {
 
 func (r proofReader) verifyAccount(commit *chain.Commit, address chain.PublicKey) (account Account) {
 	var baseRoot chain.Hash
-	var levels []level
+	changes := noChanges
 	kind := r.ReadUint8()
 	switch kind {
 	case kindCurrent:
-		changes := r.verifyRoots(commit)
-		baseRoot, levels = changes.baseRoot, changes.levels[:]
+		changes = r.verifyRoots(commit)
+		baseRoot = changes.baseRoot
 	case kindActivation:
 		baseRoot = r.verifyRoots(commit).activationRoot
 	case kindSnapshot:
@@ -99,10 +99,10 @@ func (r proofReader) verifyAccount(commit *chain.Commit, address chain.PublicKey
 	if kind == kindCurrent {
 		account.Height, account.Time = commit.Height, commit.Time
 	}
-	if account.Index, account.Exists = r.verifyIndex(base, levels, address); !account.Exists {
+	if account.Index, account.Exists = r.verifyIndex(base, changes, address); !account.Exists {
 		return account
 	}
-	record := codec.NewReader(r.verifyRecord(base, levels, account.Index))
+	record := codec.NewReader(r.verifyRecord(base, changes, account.Index))
 	balance, counter := record.ReadUint64(), record.ReadUint64()
 	account.Balance, account.EntryCount = balance, GetEntryCount(counter)
 	account.IsGenesisAccount = account.Index < base.GenesisCount
@@ -112,7 +112,7 @@ func (r proofReader) verifyAccount(commit *chain.Commit, address chain.PublicKey
 	return account
 }
 
-func (r proofReader) verifyIndex(base *Summary, levels []level, address chain.PublicKey) (index uint32, exists bool) {
+func (r proofReader) verifyIndex(base *Summary, changes *Changes, address chain.PublicKey) (index uint32, exists bool) {
 	if isInBase := r.ReadBool(); isInBase {
 		index = r.ReadUint32()
 		if index >= base.AccountCount || !bytes.Equal(r.verifyItem(base, base.locateAddress(index)), address[:]) {
@@ -120,8 +120,8 @@ func (r proofReader) verifyIndex(base *Summary, levels []level, address chain.Pu
 		}
 		return index, true
 	}
-	for depth := range levels {
-		if value := r.verifyKey(createdFormat, levels[depth].created.root, address[:]); value != nil {
+	for depth := range LevelCount {
+		if value := r.verifyKey(createdFormat, changes.created[depth].getRoot(), depth, address[:]); value != nil {
 			return binary.BigEndian.Uint32(value), true
 		}
 	}
@@ -129,9 +129,9 @@ func (r proofReader) verifyIndex(base *Summary, levels []level, address chain.Pu
 	return 0, false
 }
 
-func (r proofReader) verifyRecord(base *Summary, levels []level, index uint32) []byte {
-	for depth := range levels {
-		if value := r.verifyKey(changedFormat, levels[depth].changed.root, binary.BigEndian.AppendUint32(nil, index)); value != nil {
+func (r proofReader) verifyRecord(base *Summary, changes *Changes, index uint32) []byte {
+	for depth := range LevelCount {
+		if value := r.verifyKey(changedFormat, changes.changed[depth].getRoot(), depth, encodeChangedKey(index)); value != nil {
 			return value
 		}
 	}
