@@ -14,7 +14,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify/ifma"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify/simd"
 )
 
 var caseCount = flag.Int("cases", 4000, "number of random signatures in TestRandomSignaturesAgree")
@@ -22,38 +22,43 @@ var caseCount = flag.Int("cases", 4000, "number of random signatures in TestRand
 // groupOrder is L in little-endian order.
 var groupOrder = [32]byte{0xed, 0xd3, 0xf5, 0x5c, 0x1a, 0x63, 0x12, 0x58, 0xd6, 0x9c, 0xf7, 0xa2, 0xde, 0xf9, 0xde, 0x14, 31: 0x10}
 
-// runOnAllPaths runs test with each implementation, and skips the vector one without IFMA.
+// runOnAllPaths runs test with each implementation, and skips those that the processor lacks.
 func runOnAllPaths(t *testing.T, test func(t *testing.T, verifier chain.Verifier)) {
 	t.Run(portableName, func(t *testing.T) { test(t, NewPortable()) })
-	t.Run("ifma", func(t *testing.T) { test(t, requireVectorVerifier(t)) })
-	t.Run("ifma with a key table", func(t *testing.T) { test(t, requireTableVerifier(t)) })
+	for _, set := range []simd.InstructionSet{simd.IFMA, simd.AVX2} {
+		t.Run(string(set), func(t *testing.T) {
+			if !set.IsSupported() {
+				t.Skipf("the processor has no %s", set)
+			}
+			t.Run("without a key table", func(t *testing.T) { test(t, newKernelVerifier(set)) })
+			t.Run("with a key table", func(t *testing.T) { test(t, newTableVerifier(set)) })
+		})
+	}
 }
 
 // listVerifiers returns the implementations that this processor supports.
-func listVerifiers(t testing.TB) []chain.Verifier {
-	if ifma.GetBatchFunction() == nil {
-		return []chain.Verifier{NewPortable()}
+func listVerifiers() []chain.Verifier {
+	verifiers := []chain.Verifier{NewPortable()}
+	for _, set := range simd.ListSupported() {
+		verifiers = append(verifiers, newKernelVerifier(set), newTableVerifier(set))
 	}
-	return []chain.Verifier{requireVectorVerifier(t), requireTableVerifier(t), NewPortable()}
+	return verifiers
 }
 
-func requireVectorVerifier(t testing.TB) chain.Verifier {
-	if ifma.GetBatchFunction() == nil {
-		t.Skip("the processor has no AVX-512 IFMA")
-	}
-	return &verifier{verifyBatch: ifma.GetBatchFunction(), minPartSize: 1 << 30}
+// newKernelVerifier returns a verifier that uses the kernels for every batch size.
+func newKernelVerifier(set simd.InstructionSet) chain.Verifier {
+	return &verifier{verifyBatch: set.NewBatchFunction(), minPartSize: 1 << 30}
 }
 
-// requireTableVerifier returns a vector verifier whose table has the first keys of each batch, in
+// newTableVerifier returns a vector verifier whose table has the first keys of each batch, in
 // another order and after an unused one.
-func requireTableVerifier(t testing.TB) chain.Verifier {
-	requireVectorVerifier(t)
+func newTableVerifier(set simd.InstructionSet) chain.Verifier {
 	return &verifier{minPartSize: 1 << 30, verifyBatch: func(checks []chain.SignatureCheck) bool {
 		fixedKeys := []chain.PublicKey{{1}}
 		for _, check := range slices.Backward(checks[:min(len(checks), chain.MaxValidators-1)]) {
 			fixedKeys = append(fixedKeys, *check.Key)
 		}
-		return ifma.GetBatchFunction(fixedKeys...)(checks)
+		return set.NewBatchFunction(fixedKeys...)(checks)
 	}}
 }
 
@@ -189,7 +194,7 @@ func expectVerdict(t testing.TB, verifier chain.Verifier, expected bool, checks 
 
 // Each signature is judged alone, mutated, in a valid batch, and with one mutation per batch.
 func TestRandomSignaturesAgree(t *testing.T) {
-	verifiers := listVerifiers(t)
+	verifiers := listVerifiers()
 	workerCount := max(4, min(runtime.GOMAXPROCS(0)/2, *caseCount/1000))
 	for worker := range workerCount {
 		t.Run(fmt.Sprint("seed", worker), func(t *testing.T) {
@@ -277,7 +282,7 @@ func TestCancellingErrorsAreRejected(t *testing.T) {
 }
 
 func FuzzVerifiersAgree(f *testing.F) {
-	verifiers, g := listVerifiers(f), newCaseGenerator(0)
+	verifiers, g := listVerifiers(), newCaseGenerator(0)
 	companions := g.drawValidChecks(20)
 	for index, check := range companions {
 		f.Add(slices.Concat(check.Key[:], check.Signature[:], check.Message), uint8(index))

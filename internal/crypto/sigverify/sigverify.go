@@ -19,7 +19,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify/ifma"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify/simd"
 )
 
 const portableName = "portable"
@@ -32,36 +32,37 @@ type verifier struct {
 	minPartSize int
 }
 
-// New returns the fastest verifier that this processor supports, or the portable
-// one if the environment variable BULRUSH_VERIFIER is "portable". Batches that have only
+// New returns the verifier that GetImplementationName names. Batches that have only
 // validatorKeys may be faster; the verdicts do not depend on them.
 func New(validatorKeys ...chain.PublicKey) chain.Verifier {
-	verifyVector := selectVectorFunction(validatorKeys...)
-	if verifyVector == nil {
+	name := GetImplementationName()
+	if name == portableName {
 		return NewPortable()
 	}
+	return newVectorVerifier(simd.InstructionSet(name), validatorKeys...)
+}
+
+func newVectorVerifier(set simd.InstructionSet, validatorKeys ...chain.PublicKey) chain.Verifier {
+	verifyVector, portable := set.NewBatchFunction(validatorKeys...), NewPortable()
 	return &verifier{minPartSize: 256, verifyBatch: func(checks []chain.SignatureCheck) bool {
 		// One signature cannot fill the lanes, and the library is faster for a key without a table.
-		if len(checks) == 1 && !slices.Contains(validatorKeys, *checks[0].Key) {
-			return verifySignature(checks[0])
+		if len(checks) == 1 && !slices.Contains(validatorKeys, *checks[0].Key) || set == simd.AVX2 && len(checks) < 12 {
+			return portable.VerifyAll(checks)
 		}
 		return verifyVector(checks)
 	}}
 }
 
-// GetImplementationName names the implementation that New returns.
+// GetImplementationName returns the value of the environment variable BULRUSH_VERIFIER if this
+// processor supports that verifier, and otherwise the name of the fastest one that it supports.
 func GetImplementationName() string {
-	if selectVectorFunction() != nil {
-		return "avx512-ifma"
+	var names []string
+	for _, set := range simd.ListSupported() {
+		names = append(names, string(set))
 	}
-	return portableName
-}
-
-func selectVectorFunction(validatorKeys ...chain.PublicKey) func(checks []chain.SignatureCheck) bool {
-	if strings.EqualFold(strings.TrimSpace(os.Getenv("BULRUSH_VERIFIER")), portableName) {
-		return nil
-	}
-	return ifma.GetBatchFunction(validatorKeys...)
+	names = append(names, portableName)
+	requested := strings.ToLower(strings.TrimSpace(os.Getenv("BULRUSH_VERIFIER")))
+	return names[max(0, slices.Index(names, requested))]
 }
 
 // VerifyAll implements chain.Verifier.

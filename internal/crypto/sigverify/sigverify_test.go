@@ -3,6 +3,7 @@ package sigverify
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify/simd"
 )
 
 // signMessages returns ordinary signatures of 33-byte messages.
@@ -82,16 +84,24 @@ func TestValidatePublicKey(t *testing.T) {
 	}
 }
 
-func TestEnvironmentForcesThePortablePath(t *testing.T) {
-	t.Setenv("BULRUSH_VERIFIER", " Portable")
-	if name := GetImplementationName(); name != portableName || selectVectorFunction() != nil {
-		t.Errorf("implementation is %s", name)
+func TestEnvironmentSelectsTheVerifier(t *testing.T) {
+	fastest, expectedNames := portableName, map[string]string{" Portable": portableName}
+	for _, set := range slices.Backward(simd.ListSupported()) {
+		fastest, expectedNames[string(set)] = string(set), string(set)
+	}
+	expectedNames[""], expectedNames["neon"] = fastest, fastest
+	for value, expected := range expectedNames {
+		t.Setenv("BULRUSH_VERIFIER", value)
+		if name := GetImplementationName(); name != expected {
+			t.Errorf("BULRUSH_VERIFIER=%q selects %s, expected %s", value, name, expected)
+		}
+		expectVerdict(t, New(), true, signMessages(20, chooseDistinctKey)...)
 	}
 }
 
 func BenchmarkVerifyAll(b *testing.B) {
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, 1_000_000)
-	for _, name := range strings.Fields("1 2 4 16 64 300 1000 1500 8000 400-zipf 1500-zipf 8000-zipf") {
+	for _, name := range strings.Fields("1 2 4 8 16 64 300 1000 1500 8000 400-zipf 1500-zipf 8000-zipf") {
 		size, chooseKey := 0, chooseDistinctKey
 		_, _ = fmt.Sscanf(name, "%d", &size)
 		checkCount := size
@@ -101,16 +111,20 @@ func BenchmarkVerifyAll(b *testing.B) {
 			chooseKey = func(int) uint64 { return zipf.Uint64() }
 		}
 		getChecks := sync.OnceValue(func() []chain.SignatureCheck { return signMessages(checkCount, chooseKey) })
-		verifiers := []chain.Verifier{NewPortable(), New()}
-		if checkCount <= chain.MaxValidators {
-			var fixedKeys []chain.PublicKey
-			for _, check := range getChecks() {
-				fixedKeys = append(fixedKeys, *check.Key)
+		verifiers := map[string]chain.Verifier{portableName: NewPortable()}
+		for _, set := range simd.ListSupported() {
+			verifiers[string(set)] = newVectorVerifier(set)
+			if checkCount <= chain.MaxValidators {
+				var fixedKeys []chain.PublicKey
+				for _, check := range getChecks() {
+					fixedKeys = append(fixedKeys, *check.Key)
+				}
+				verifiers[string(set)+"-key-table"] = newVectorVerifier(set, fixedKeys...)
 			}
-			verifiers = append(verifiers, New(fixedKeys...))
 		}
-		for index, verifier := range verifiers {
-			b.Run(name+"/"+[]string{portableName, GetImplementationName(), "key-table"}[index], func(b *testing.B) {
+		for _, verifierName := range slices.Sorted(maps.Keys(verifiers)) {
+			verifier := verifiers[verifierName]
+			b.Run(name+"/"+verifierName, func(b *testing.B) {
 				b.ReportAllocs()
 				checks := getChecks()
 				verifier.VerifyAll(checks) // The first call builds the table and fills the cache.

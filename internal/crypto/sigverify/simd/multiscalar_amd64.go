@@ -1,4 +1,6 @@
-package ifma
+//go:build !purego
+
+package simd
 
 import (
 	"slices"
@@ -62,9 +64,10 @@ type multiscalar struct {
 	rows                   [1<<(maxWindowBits-1) + 1]bucketRow
 	total, running, addend pointVector
 	left, right            fieldBatch
+	kernelReference
 }
 
-func (m *multiscalar) resetTotal() { loadBucketRow(&m.total, &identityRow) }
+func (m *multiscalar) resetTotal() { m.kernels.loadBucketRow(&m.total, &identityRow) }
 
 // termRange is the terms from index first to below end of two arrays, given by their first elements.
 type termRange struct {
@@ -79,22 +82,25 @@ func (m *multiscalar) addHalves(plan *windowPlan, ranges ...termRange) {
 	for index := range plan.windows {
 		window := &plan.windows[index]
 		if index > 0 {
-			doublePoints(&m.total, int(window.width))
+			m.kernels.doublePoints(&m.total, int(window.width), laneCount)
 		}
 		rows := m.rows[:1<<(window.width-1)+1]
 		for row := range rows {
 			rows[row] = identityRow
 		}
-		for _, terms := range ranges {
-			accumulateTerms(&rows[0], window, terms.points, terms.scalars, terms.first, terms.end)
+		for lane := 0; lane < laneCount; lane += m.kernels.vectorLanes {
+			for _, terms := range ranges {
+				digits := (*[laneCount]uint16)(unsafe.Pointer(terms.scalars))
+				m.kernels.accumulateTerms(&rows[0][lane], window, terms.points, &digits[lane], terms.first, terms.end)
+			}
 		}
-		loadBucketRow(&m.running, &rows[len(rows)-1])
+		m.kernels.loadBucketRow(&m.running, &rows[len(rows)-1])
 		for row := len(rows) - 2; row >= 1; row-- {
-			loadBucketRow(&m.addend, &rows[row])
-			addPoints(&m.total, &m.running, curveTwoD)
-			addPoints(&m.running, &m.addend, curveTwoD)
+			m.kernels.loadBucketRow(&m.addend, &rows[row])
+			m.kernels.addPoints(&m.total, &m.running, curveTwoD, laneCount)
+			m.kernels.addPoints(&m.running, &m.addend, curveTwoD, laneCount)
 		}
-		addPoints(&m.total, &m.running, curveTwoD)
+		m.kernels.addPoints(&m.total, &m.running, curveTwoD, laneCount)
 	}
 }
 
@@ -104,7 +110,7 @@ func (m *multiscalar) sumTerms(terms *termList) {
 	m.resetTotal()
 	wideTerms := termRange{&terms.points[0], &terms.highHalves[0], terms.firstWide, len(terms.highHalves)}
 	m.addHalves(terms.highPlan, wideTerms)
-	doublePoints(&m.total, laneCount*laneBits-int(terms.lowPlan.windows[0].shift))
+	m.kernels.doublePoints(&m.total, laneCount*laneBits-int(terms.lowPlan.windows[0].shift), laneCount)
 	m.addHalves(terms.lowPlan, termRange{&terms.points[0], &terms.lowHalves[0], 0, len(terms.lowHalves)})
 	m.combineLanes()
 }
@@ -119,20 +125,20 @@ func (m *multiscalar) combineLanes() {
 				copy(lanes[:], lanes[distance:])
 			}
 		}
-		doublePoints(&m.addend, distance*laneBits)
-		addPoints(&m.total, &m.addend, curveTwoD)
+		m.kernels.doublePoints(&m.addend, distance*laneBits, distance)
+		m.kernels.addPoints(&m.total, &m.addend, curveTwoD, distance)
 	}
 }
 
 // hasSmallOrder reports whether 8 times lane 0 of total is the identity: Y-X = Y+X = Z != 0.
 func (m *multiscalar) hasSmallOrder() bool {
-	doublePoints(&m.total, 3)
+	m.kernels.doublePoints(&m.total, 3, 1)
 	for limb := range limbCount {
 		yMinusX, yPlusX, z := m.total[0][limb][0], m.total[1][limb][0], m.total[2][limb][0]
 		m.left[limb] = [batchWidth]uint64{yMinusX, yPlusX}
 		m.right[limb] = [batchWidth]uint64{z, z, z}
 	}
-	subtractBatch(&m.left, &m.left, &m.right)
-	zeroLanes, _ := classifyBatch(&m.left)
+	subtractBatchAVX2(&m.left, &m.left, &m.right)
+	zeroLanes, _ := classifyBatchAVX2(&m.left)
 	return zeroLanes&0b111 == 0b011
 }

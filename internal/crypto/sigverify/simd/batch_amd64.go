@@ -1,4 +1,6 @@
-package ifma
+//go:build !purego
+
+package simd
 
 import (
 	cryptorand "crypto/rand"
@@ -30,16 +32,21 @@ var negativeBasePoint = func() *[32]byte {
 	return encoded
 }()
 
-// GetBatchFunction returns a function that reports whether all checks are valid,
-// or nil if the processor lacks the instructions. The function is safe for concurrent use,
-// and faster for batches that have only fixedKeys, of which there are at most chain.MaxValidators.
-func GetBatchFunction(fixedKeys ...chain.PublicKey) func(checks []chain.SignatureCheck) bool {
+// IsSupported reports whether this processor has the instructions of set.
+func (set InstructionSet) IsSupported() bool {
 	x86 := &cpu.X86
-	if x86.HasAVX512IFMA && x86.HasAVX512DQ && x86.HasAVX512BW && x86.HasAVX512VL && x86.HasBMI1 {
-		getTable := sync.OnceValue(func() *keyTable { return newKeyTable(fixedKeys) })
-		return func(checks []chain.SignatureCheck) bool { return verifyChecks(getTable(), checks) }
-	}
-	return nil
+	hasAVX2 := x86.HasAVX2 && x86.HasBMI1
+	hasIFMA := hasAVX2 && x86.HasAVX512IFMA && x86.HasAVX512DQ && x86.HasAVX512BW && x86.HasAVX512VL
+	return (set == AVX2 && hasAVX2) || (set == IFMA && hasIFMA)
+}
+
+// NewBatchFunction returns a function that reports whether all checks are valid. set must be supported.
+// The function is safe for concurrent use, and faster for batches that have only fixedKeys,
+// of which there are at most chain.MaxValidators.
+func (set InstructionSet) NewBatchFunction(fixedKeys ...chain.PublicKey) func(checks []chain.SignatureCheck) bool {
+	kernels := kernelSets[set]
+	getTable := sync.OnceValue(func() *keyTable { return newKeyTable(kernels, fixedKeys) })
+	return func(checks []chain.SignatureCheck) bool { return verifyChecks(kernels, getTable(), checks) }
 }
 
 // termList is the input of the multi-scalar multiplication: first every R, then -B,
@@ -82,13 +89,18 @@ func newWorkspace() *workspace {
 	return &workspace{keySeed: maphash.MakeSeed(), longHash: sha512.New()}
 }
 
-func verifyChecks(table *keyTable, checks []chain.SignatureCheck) bool {
+func (w *workspace) setKernels(kernels *kernelSet) {
+	w.multiscalar.kernels, w.decompressor.kernels, w.challengeHasher.kernels = kernels, kernels, kernels
+}
+
+func verifyChecks(kernels *kernelSet, table *keyTable, checks []chain.SignatureCheck) bool {
 	workspaces := &smallWorkspaces
 	if len(checks) > maxSmallBatchSize {
 		workspaces = &largeWorkspaces
 	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
+	w.setKernels(kernels)
 	for partCount := (len(checks) + maxBatchSize - 1) / maxBatchSize; partCount > 0; partCount-- {
 		size := len(checks) / partCount
 		if !w.verifyBatch(table, checks[:size]) {

@@ -1,4 +1,6 @@
-package ifma
+//go:build !purego
+
+package simd
 
 import (
 	"crypto/sha512"
@@ -17,10 +19,11 @@ const maxOneBlockMessage = sha512.BlockSize - 64 - 1 - 16
 type challenge [8]uint64
 
 type challengeHasher struct {
-	blocks     [16][laneCount]uint64
-	digests    [8][laneCount]uint64
+	blocks     blockVector
+	digests    digestVector
 	challenges [laneCount]challenge
 	longDigest [sha512.Size]byte
+	kernelReference
 }
 
 // computeChallenges fills challenges for up to eight checks. longHash is a SHA-512
@@ -39,10 +42,9 @@ func (h *challengeHasher) computeChallenges(checks []chain.SignatureCheck, longH
 		for word := range len(tail) / 8 {
 			h.blocks[8+word][lane] = binary.BigEndian.Uint64(tail[8*word:])
 		}
-		// Word 14, the high half of the length in bits, is always zero.
-		h.blocks[15][lane] = 8 * uint64(64+len(check.Message))
+		h.blocks[14][lane], h.blocks[15][lane] = 0, 8*uint64(64+len(check.Message))
 	}
-	hashBlocks(&h.digests, &h.blocks)
+	h.kernels.hashBlocks(&h.digests, &h.blocks, len(checks))
 	for lane, check := range checks {
 		if len(check.Message) > maxOneBlockMessage {
 			h.hashLongMessage(lane, check, longHash)

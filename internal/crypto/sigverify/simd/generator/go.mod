@@ -1,4 +1,4 @@
-module github.com/bulrush-network/bulrush/internal/crypto/sigverify/ifma/generator
+module github.com/bulrush-network/bulrush/internal/crypto/sigverify/simd/generator
 
 go 1.26.0
 

@@ -1,4 +1,6 @@
-package ifma
+//go:build !purego
+
+package simd
 
 import (
 	"math/big"

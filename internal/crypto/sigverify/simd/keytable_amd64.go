@@ -1,4 +1,6 @@
-package ifma
+//go:build !purego
+
+package simd
 
 import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -17,7 +19,7 @@ type keyTable struct {
 }
 
 // newKeyTable takes at most chain.MaxValidators keys. It omits those that are not on the curve.
-func newKeyTable(keys []chain.PublicKey) *keyTable {
+func newKeyTable(kernels *kernelSet, keys []chain.PublicKey) *keyTable {
 	factor, _ := scalar.NewFromCanonicalBytes([]byte{16: 1, 31: 0}) // 2^128 is canonical.
 	table := &keyTable{pointIndexes: map[[32]byte]uint16{}}
 	var encodings []*[32]byte
@@ -30,7 +32,8 @@ func newKeyTable(keys []chain.PublicKey) *keyTable {
 		table.pointIndexes[key] = uint16(len(encodings))
 		encodings = append(encodings, (*[32]byte)(&key), (*[32]byte)(multiple))
 	}
-	if !new(decompressor).decompressAll(&table.points, encodings) {
+	d := &decompressor{kernelReference: kernelReference{kernels: kernels}}
+	if !d.decompressAll(&table.points, encodings) {
 		panic("a point that the library decompresses is not on the curve")
 	}
 	return table

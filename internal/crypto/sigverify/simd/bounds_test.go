@@ -1,4 +1,4 @@
-package ifma
+package simd
 
 import (
 	"errors"
@@ -145,7 +145,7 @@ func (c *boundChecker) checkKernel(lines []string) error {
 		fields := strings.Fields(strings.ReplaceAll(lines[index], ",", ""))
 		switch {
 		case len(fields) == 0:
-		case fields[0] == "loop:":
+		case strings.HasSuffix(fields[0], ":"):
 			labelIndex, atLabel = index, maps.Clone(c.registers)
 		case fields[0][0] == 'J':
 			isStable := true
@@ -203,7 +203,7 @@ func checkAssembly(assembly string) (*boundChecker, error) {
 }
 
 func readAssembly(t *testing.T) string {
-	assembly, err := os.ReadFile("kernels_amd64.s")
+	assembly, err := os.ReadFile("ifma_amd64.s")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -224,7 +224,7 @@ func TestAssemblyMeetsTheDocumentedLimbBounds(t *testing.T) {
 	for name, pair := range map[string][2][]uint64{
 		"columns":        {roundUpToUnits(checker.columns[:]...), {1, 4, 7, 10, 13, 14, 11, 8, 5, 2}},
 		"folded columns": {roundUpToUnits(checker.folded[:5]...), {267, 213, 159, 105, 51}},
-		"biases":         {slices.Compact(slices.Sorted(slices.Values(roundUpToUnits(checker.biases...)))), {2, 256, 512, 1024}},
+		"biases":         {slices.Compact(slices.Sorted(slices.Values(roundUpToUnits(checker.biases...)))), {512, 1024}},
 		"largest value":  {roundUpToUnits(checker.maxRegister), {2092}},
 	} {
 		if !slices.Equal(pair[0], pair[1]) {
@@ -240,10 +240,10 @@ func TestAssemblyMeetsTheDocumentedLimbBounds(t *testing.T) {
 func TestBoundCheckerRejectsFaultyAssembly(t *testing.T) {
 	assembly := readAssembly(t)
 	for expected, replacement := range map[string][2]string{
-		"exceeds 52 bits":     {"$0x0007ffffffffffff", "$0x000fffffffffffff"},
-		"underflows":          {"$0x001fffffffffffb4", "$0x000fffffffffffda"},
+		"is truncated":        {"$0x0007ffffffffffff", "$0x000fffffffffffff"},
+		"underflows":          {"$0x1fffffffffffb400", "$0x0fffffffffffda00"},
 		"overflows":           {"$0x0000000000000013", "$0x0000000000001300"},
-		"not a multiple of p": {"$0x001fffffffffffb4", "$0x001fffffffffffb5"},
+		"not a multiple of p": {"$0x1fffffffffffb400", "$0x1fffffffffffb401"},
 		"is not modeled":      {"VPANDQ", "VPORQ"},
 	} {
 		if _, err := checkAssembly(strings.Replace(assembly, replacement[0], replacement[1], 1)); err == nil || !strings.Contains(err.Error(), expected) {

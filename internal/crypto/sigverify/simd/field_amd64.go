@@ -1,12 +1,13 @@
-package ifma
+//go:build !purego
+
+package simd
 
 import (
 	"encoding/binary"
 	"math/big"
+	"math/bits"
 	"slices"
 )
-
-const allLanes = 1<<batchWidth - 1
 
 var (
 	fieldModulus = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
@@ -60,15 +61,14 @@ func (b *fieldBatch) setLane(lane int, encoded *[32]byte) {
 // stack would not align to cache lines.
 type decompressor struct {
 	x, y, u, v, base, power, saved, temporary fieldBatch
+	kernelReference
 }
 
 // decompressPoints decodes up to 16 points and reports whether all are on the curve.
 // As ZIP-215 requires, it accepts y >= p, and x = 0 with the sign bit set.
 func (d *decompressor) decompressPoints(out *affineBatch, encodings []*[32]byte) bool {
 	x, y, u, v, temporary := &d.x, &d.y, &d.u, &d.v, &d.temporary
-	if len(encodings) < batchWidth {
-		*y = *fieldOne // Unused lanes hold the identity.
-	}
+	lanes := len(encodings)
 	var signLanes uint16
 	for lane, encoded := range encodings {
 		y.setLane(lane, encoded)
@@ -76,44 +76,44 @@ func (d *decompressor) decompressPoints(out *affineBatch, encodings []*[32]byte)
 	}
 
 	// x^2 = u/v with u = y^2 - 1 and v = d*y^2 + 1, which is never zero.
-	squareBatch(temporary, y, 1)
-	subtractBatch(u, temporary, fieldOne)
-	multiplyBatch(v, temporary, curveD)
-	addBatch(v, v, fieldOne)
+	d.kernels.squareBatch(temporary, y, 1, lanes)
+	subtractBatchAVX2(u, temporary, fieldOne)
+	d.kernels.multiplyBatch(v, temporary, curveD)
+	addBatchAVX2(v, v, fieldOne)
 
 	// The candidate x = u * (uv)^((p-5)/8) has v*x^2 = u or -u exactly if u/v is a square.
-	multiplyBatch(&d.base, u, v)
-	d.raiseBase()
-	multiplyBatch(x, u, &d.power)
-	squareBatch(temporary, x, 1)
-	multiplyBatch(v, v, temporary)
-	subtractBatch(temporary, v, u)
-	rootLanes, _ := classifyBatch(temporary)
-	addBatch(temporary, v, u)
-	negatedLanes, _ := classifyBatch(temporary)
-	if rootLanes|negatedLanes != allLanes {
+	d.kernels.multiplyBatch(&d.base, u, v)
+	d.raiseBase(lanes)
+	d.kernels.multiplyBatch(x, u, &d.power)
+	d.kernels.squareBatch(temporary, x, 1, lanes)
+	d.kernels.multiplyBatch(v, v, temporary)
+	subtractBatchAVX2(temporary, v, u)
+	rootLanes, _ := classifyBatchAVX2(temporary)
+	addBatchAVX2(temporary, v, u)
+	negatedLanes, _ := classifyBatchAVX2(temporary)
+	if bits.TrailingZeros16(^(rootLanes | negatedLanes)) < lanes {
 		return false
 	}
-	multiplyBatch(temporary, x, sqrtOfMinusOne)
-	selectBatch(x, temporary, ^rootLanes)
-	_, oddLanes := classifyBatch(x)
-	subtractBatch(temporary, fieldZero, x)
-	selectBatch(x, temporary, oddLanes^signLanes)
+	d.kernels.multiplyBatch(temporary, x, sqrtOfMinusOne)
+	selectBatchAVX2(x, temporary, ^rootLanes)
+	_, oddLanes := classifyBatchAVX2(x)
+	subtractBatchAVX2(temporary, fieldZero, x)
+	selectBatchAVX2(x, temporary, oddLanes^signLanes)
 
-	multiplyBatch(temporary, y, curveTwoD)
-	subtractBatch(&out.yMinusX, y, x)
-	addBatch(&out.yPlusX, y, x)
-	multiplyBatch(&out.twoDXY, temporary, x)
-	subtractBatch(&out.negativeTwoDXY, fieldZero, &out.twoDXY)
+	d.kernels.multiplyBatch(temporary, y, curveTwoD)
+	subtractBatchAVX2(&out.yMinusX, y, x)
+	addBatchAVX2(&out.yPlusX, y, x)
+	d.kernels.multiplyBatch(&out.twoDXY, temporary, x)
+	subtractBatchAVX2(&out.negativeTwoDXY, fieldZero, &out.twoDXY)
 	return true
 }
 
 // raiseBase sets power to base^((p-5)/8) = base^(2^252 - 3).
-func (d *decompressor) raiseBase() {
+func (d *decompressor) raiseBase(lanes int) {
 	// appendBits shifts the exponent of power left by count and adds that of factor.
 	appendBits := func(count int, factor *fieldBatch) {
-		squareBatch(&d.temporary, &d.power, count)
-		multiplyBatch(&d.power, &d.temporary, factor)
+		d.kernels.squareBatch(&d.temporary, &d.power, count, lanes)
+		d.kernels.multiplyBatch(&d.power, &d.temporary, factor)
 	}
 	// The comments give the number of one bits that make up the exponent.
 	d.power = d.base

@@ -1,5 +1,5 @@
-// Package ifma verifies batches of Ed25519 signatures under ZIP-215 rules with
-// AVX-512 IFMA. It handles public data only and is not constant-time.
+// Package simd verifies batches of Ed25519 signatures under ZIP-215 rules with
+// AVX-512 IFMA or AVX2. It handles public data only and is not constant-time.
 //
 // # Steps
 //
@@ -38,6 +38,7 @@
 // overflow, underflow or truncate (generator/vector.go). bounds_test.go derives the
 // figures above again from the assembly. The Go code only stores limbs below 2^51 or
 // copies limbs.
-package ifma
+package simd
 
-//go:generate go -C generator run . -out ../kernels_amd64.s
+//go:generate go -C generator run . -target IFMA -out ../ifma_amd64.s
+//go:generate go -C generator run . -target AVX2 -out ../avx2_amd64.s

@@ -1,0 +1,125 @@
+//go:build !purego
+
+package simd
+
+// The generator depends on the layouts of the types in this file. Every kernel
+// requires and produces limbs below 2^52, and its output may alias an input.
+
+const (
+	limbCount = 5
+	limbBits  = 51
+	laneCount = 8
+	// batchWidth is two or four vectors, which hide each other's latency in a chain of squarings.
+	batchWidth = 2 * laneCount
+	// maxWindowBits keeps the buckets, 165 KB, inside the second-level cache.
+	maxWindowBits = 8
+)
+
+// fieldBatch holds 16 field elements, indexed by limb and lane.
+type fieldBatch [limbCount][batchWidth]uint64
+
+// affineBatch holds 16 affine points. Negation swaps the first two fields and the last two.
+type affineBatch struct {
+	yMinusX, yPlusX, twoDXY, negativeTwoDXY fieldBatch
+}
+
+// pointVector holds eight points (Y-X, Y+X, Z, T), indexed by coordinate, limb and lane.
+type pointVector [4][limbCount][laneCount]uint64
+
+// bucket holds one point (Y-X, Y+X, Z, T), indexed by limb and coordinate.
+type bucket [limbCount][4]uint64
+
+// bucketRow holds each lane's bucket for one digit magnitude.
+type bucketRow [laneCount]bucket
+
+// halfScalar holds 128 bits of a biased scalar, little-endian. Lane i reads bits 16i to 16i+15.
+type halfScalar [2]uint64
+
+// window selects the same bits from each lane's 16 bits of a halfScalar. Their
+// value minus 2^(width-1) is a signed digit.
+type window struct {
+	// shift and width are the control operand of BEXTR.
+	shift, width uint8
+	_            uint16
+	// signBit is the window's top bit, which is clear if the digit is negative.
+	signBit uint32
+	// rowOffsets maps the bits to the byte offset of the row for the digit's magnitude.
+	rowOffsets [1 << maxWindowBits]uint32
+}
+
+// kernelSet holds the kernels of one instruction set. A kernel with a parameter lanes computes
+// at least that many lanes, and leaves valid limbs in the others. Every count must be positive.
+type kernelSet struct {
+	// vectorLanes is the number of lanes in a register.
+	vectorLanes int
+	// multiplyBatch sets out to a * b.
+	multiplyBatch func(out, a, b *fieldBatch)
+	// squareBatch sets out to a^(2^count).
+	squareBatch func(out, a *fieldBatch, count, lanes int)
+	// addPoints adds addend to sum. twoD is twice the curve constant d.
+	addPoints func(sum, addend *pointVector, twoD *fieldBatch, lanes int)
+	// doublePoints multiplies point by 2^count.
+	doublePoints func(point *pointVector, count, lanes int)
+	// loadBucketRow transposes row into out.
+	loadBucketRow func(out *pointVector, row *bucketRow)
+	// accumulateTerms adds each point with an index in [first, end), which must not be empty, to one
+	// bucket in each of vectorLanes lanes: that of its digit's magnitude, negated if the digit is
+	// negative. buckets and digits are the first of those lanes in the first element of an array
+	// of bucketRow and of halfScalar, and points is the first element of an array.
+	accumulateTerms func(buckets *bucket, window *window, points *affineBatch, digits *uint16, first, end int)
+	// hashBlocks computes SHA-512 of padded one-block messages, and overwrites blocks.
+	hashBlocks func(digests *digestVector, blocks *blockVector, lanes int)
+}
+
+// kernelReference is padded to a cache line, so that the operands after it stay aligned.
+type kernelReference struct {
+	kernels *kernelSet
+	_       [56]byte
+}
+
+// digestVector and blockVector are indexed by word and lane.
+type (
+	digestVector [8][laneCount]uint64
+	blockVector  [16][laneCount]uint64
+)
+
+var kernelSets = map[InstructionSet]*kernelSet{
+	IFMA: {8, multiplyBatchIFMA, squareBatchIFMA, addPointsIFMA, doublePointsIFMA, loadBucketRowIFMA, accumulateTermsIFMA, hashBlocksIFMA},
+	AVX2: {4, multiplyBatchAVX2, squareBatchAVX2, addPointsAVX2, doublePointsAVX2, loadBucketRowAVX2, accumulateTermsAVX2, hashBlocksAVX2},
+}
+
+// addBatchAVX2 sets out to a + b. Both instruction sets use it and the next three kernels.
+//
+//go:noescape
+func addBatchAVX2(out, a, b *fieldBatch)
+
+// subtractBatchAVX2 sets out to a - b.
+//
+//go:noescape
+func subtractBatchAVX2(out, a, b *fieldBatch)
+
+// selectBatchAVX2 copies a to out in the lanes whose bit is set.
+//
+//go:noescape
+func selectBatchAVX2(out, a *fieldBatch, lanes uint16)
+
+// classifyBatchAVX2 returns the lanes whose canonical value is zero, and those where it is odd.
+//
+//go:noescape
+func classifyBatchAVX2(a *fieldBatch) (zeroLanes, oddLanes uint16)
+
+func multiplyBatchIFMA(out, a, b *fieldBatch)
+func squareBatchIFMA(out, a *fieldBatch, count, lanes int)
+func addPointsIFMA(sum, addend *pointVector, twoD *fieldBatch, lanes int)
+func doublePointsIFMA(point *pointVector, count, lanes int)
+func loadBucketRowIFMA(out *pointVector, row *bucketRow)
+func accumulateTermsIFMA(buckets *bucket, window *window, points *affineBatch, digits *uint16, first, end int)
+func hashBlocksIFMA(digests *digestVector, blocks *blockVector, lanes int)
+
+func multiplyBatchAVX2(out, a, b *fieldBatch)
+func squareBatchAVX2(out, a *fieldBatch, count, lanes int)
+func addPointsAVX2(sum, addend *pointVector, twoD *fieldBatch, lanes int)
+func doublePointsAVX2(point *pointVector, count, lanes int)
+func loadBucketRowAVX2(out *pointVector, row *bucketRow)
+func accumulateTermsAVX2(buckets *bucket, window *window, points *affineBatch, digits *uint16, first, end int)
+func hashBlocksAVX2(digests *digestVector, blocks *blockVector, lanes int)
