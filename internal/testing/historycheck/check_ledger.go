@@ -121,7 +121,11 @@ func (k *Checker) checkAccount(call *Call) {
 	response, address, threshold := &call.Response, call.Request.Address, k.Nodes[call.Node].Threshold
 	k.expectNotReported(call, "stale-balance", response.Height+1, threshold, "the balance is older")
 	if call.Request.WaitForNewBlocks {
-		expected := k.getNetworkHeight(call.Start)
+		// The read must follow every final transfer, but no empty block.
+		expected := min(k.getNetworkHeight(call.Start), k.lastBlock)
+		for expected > 0 && len(k.blocks[expected].Entries) == 0 {
+			expected--
+		}
 		k.expect(response.Height >= expected, "fresh-read", call, "height is %d, and %d was final before the call", response.Height, expected)
 	}
 	k.observeFinality(call, response.Height, threshold)

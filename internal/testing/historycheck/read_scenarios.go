@@ -354,3 +354,39 @@ func runReaderAfterReturn(c *Cluster) {
 	count := cmp.Or(c.options.validatorCount, 12)
 	runHighThresholdReader(c, count, map[bool]int{false: count / 4}[c.options.isControl], 600, "")
 }
+
+// runReadsAfterPause queues calls at a paused node, which serves them before its consensus loop has run again.
+func runReadsAfterPause(c *Cluster) {
+	c.startNetwork(Topology{Nodes: buildEqualNodes(4)})
+	for index, node := range []*Node{c.nodes[3], c.nodes[4], c.nodes[3], c.nodes[4]} {
+		pauseNodes(node)
+		// A node notices a pause of 5 s.
+		time.Sleep(6 * time.Second)
+		payee := newWallet(fmt.Sprint("payee", index))
+		funding := c.load.signTransfer(c.load.wallets[0], Transfer{Recipient: payee.address, Amount: 5000}, 30*time.Second)
+		result := c.nodes[0].submitTransfer(funding, 0, 10000)
+		if result.Status != "final" {
+			requireSuccess(fmt.Errorf("the transfer is %+v, expected final", result))
+		}
+		var group sync.WaitGroup
+		group.Go(func() {
+			if response := node.callMethod("LookupTransfer", Request{ID: result.ID}).Response; response.Code == "not_found" {
+				node.recordFailure("old-state-after-pause: the look-up of height %d gives %s", result.Height, response.Message)
+			}
+		})
+		group.Go(func() {
+			if call := node.callMethod("ReadBlocks", Request{Range: &BlockRange{ToHeight: 1}}); call.isSuccess() && !call.Response.IsStale && call.Response.FinalHeight+4 < result.Height {
+				node.recordFailure("old-state-after-pause: final_height is %d without is_stale, and %d is final", call.Response.FinalHeight, result.Height)
+			}
+		})
+		group.Go(func() {
+			if node.submitTransfer(c.load.signPayment(payee, 1), 0, 1).Reason == "unknown_sender" {
+				node.recordFailure("old-state-after-pause: a sender from height %d is unknown", result.Height)
+			}
+		})
+		time.Sleep(200 * time.Millisecond)
+		resumeNodes(node)
+		group.Wait()
+		c.waitUntilReady(30*time.Second, node)
+	}
+}

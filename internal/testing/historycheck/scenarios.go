@@ -48,6 +48,7 @@ var scenarios = map[string]Scenario{
 	"damaged-segment":        {runDamagedSegment, safetyRules},
 	"all-lose-blocks":        {runLostBlocks, safetyRules},
 	"restart-without-quorum": {runRestartWithoutQuorum, safetyRules},
+	"reads-after-pause":      {runReadsAfterPause, safetyRules},
 	"retraction-in-catch-up": {runRetractionInCatchUp, safetyRules},
 
 	"one-reachable-peer": {runOneReachablePeer, safetyRules},
