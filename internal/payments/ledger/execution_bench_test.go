@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"runtime/metrics"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,50 +20,73 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
-)
-
-const (
-	loadAccountCount = 1_000_000
-	blocksPerSecond  = 20
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // executionLoad has senders and recipients with a Zipf distribution, and the clients' default expiry.
+// Half of the transfers have a reference of 16 bytes.
 type executionLoad struct {
+	accountCount, blockSize, blocksPerSecond int
+	// ledgerCount ledgers execute each block in turn, like validators that share a core and its caches.
+	ledgerCount int
+}
+
+type executionRun struct {
 	*testing.B
-	state  *ledger.Ledger
-	random *rand.Rand
-	height int
+	executionLoad
+	ledgers []*ledger.Ledger
+	random  *rand.Rand
+	last    chain.Block
+	// pending has the speculated payload of each ledger.
+	pending []application.Payload
 }
 
-func (l *executionLoad) drawAccount() ledger.AccountIndex {
-	rank := uint64(math.Pow(loadAccountCount, l.random.Float64()))
-	return ledger.AccountIndex(rank * 7919 % loadAccountCount)
+func (r *executionRun) drawAccount() ledger.AccountIndex {
+	rank := uint64(math.Pow(float64(r.accountCount), r.random.Float64()))
+	return ledger.AccountIndex(rank * 7919 % uint64(r.accountCount))
 }
 
-func (l *executionLoad) buildBlock(size int) (*chain.Block, []byte) {
-	l.height++
-	block := &chain.Block{Rules: chain.LatestRulesVersion, Height: chain.Height(l.height)}
-	block.Time = chain.Timestamp(1_800_000_000_000 + l.height*1000/blocksPerSecond)
-	builder := l.state.NewPayloadBuilder(chain.MaxPayloadLimit, size)
-	for range size {
-		accounts := ledger.TransferAccounts{SenderIndex: l.drawAccount(), RecipientIndex: l.drawAccount()}
-		added := transfer.Transfer{Amount: 1, PaymentID: l.random.Uint64(), ExpiresAt: block.Time.ToSeconds() + 30, MaxFee: 1}
-		builder.AddWithAccounts(&added, chain.Hash{}, accounts)
+func (r *executionRun) buildBlock() (*chain.Block, []byte) {
+	block := &chain.Block{Rules: chain.LatestRulesVersion, Height: r.last.Height + 1, Parent: r.last.ID}
+	block.Time = chain.Timestamp(1_800_000_000_000 + int(block.Height)*1000/r.blocksPerSecond)
+	builder := r.ledgers[0].NewPayloadBuilder(chain.MaxPayloadLimit, r.blockSize)
+	reference, err := types.NewReference("invoice 20270109")
+	testutil.RequireNoError(r, err)
+	for index := range r.blockSize {
+		accounts := ledger.TransferAccounts{SenderIndex: r.drawAccount(), RecipientIndex: r.drawAccount()}
+		added := transfer.Transfer{Amount: 1, PaymentID: r.random.Uint64(), ExpiresAt: block.Time.ToSeconds() + 30, MaxFee: 1}
+		if r.random.IntN(2) == 0 {
+			added.Reference = reference
+		}
+		if !builder.AddWithAccounts(&added, chain.Hash{}, accounts) {
+			r.Fatalf("transfer %d does not fit in the payload", index)
+		}
 	}
-	return block, builder.Build().GetBytes()
+	payload := builder.Build()
+	defer payload.Release()
+	return block.Seal(), payload.GetBytes()
 }
 
-func (l *executionLoad) executeBlock(block *chain.Block, encoded []byte) {
-	block.Parent = l.state.GetLastCommit().BlockID
-	payload, err := l.state.DecodePayload(encoded)
-	testutil.RequireNoError(l, err)
-	payload.AdoptCommit(&chain.Commit{OutcomeCount: 1})
-	_, outcomes, err := l.state.Execute(block.Seal(), payload)
-	if err != nil || transfer.Outcome(outcomes[len(outcomes)-1]) != transfer.Applied {
-		l.Fatalf("the last transfer of block %d was not applied: %v", block.Height, err)
+// processBlock lets each ledger speculate block and then execute its parent.
+func (r *executionRun) processBlock(block *chain.Block, encoded []byte) {
+	for index, state := range r.ledgers {
+		payload, err := state.DecodePayload(encoded)
+		testutil.RequireNoError(r, err)
+		payload.AdoptCommit(&chain.Commit{OutcomeCount: 1})
+		_, _, err = state.Speculate(block, payload)
+		testutil.RequireNoError(r, err)
+		if parent := r.pending[index]; parent != nil {
+			_, outcomes, err := state.Execute(&r.last, parent)
+			if err != nil || transfer.Outcome(outcomes[len(outcomes)-1]) != transfer.Applied {
+				r.Fatalf("the last transfer of block %d was not applied: %v", r.last.Height, err)
+			}
+			parent.(*ledger.Payload).Release()
+		}
+		r.pending[index] = payload
 	}
-	payload.(*ledger.Payload).Release()
+	r.last = *block
 }
 
 func readAnonymousKiB(tb testing.TB) (size int) {
@@ -78,36 +103,58 @@ func getCPUTime(tb testing.TB) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkExecution decodes and executes one block per iteration, with flushes and without signature
-// checks, once the replay set has its steady size. Run it with -benchtime 2048x.
+func getAllocatedBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
+// BenchmarkExecution decodes, speculates and executes one block per iteration, with flushes and without
+// signature checks, once the replay set has its steady size. Run it with -benchtime 1024x -cpu 1.
 func BenchmarkExecution(b *testing.B) {
-	for _, rate := range []int{3000, 22_000, 65_000} {
-		b.Run(fmt.Sprintf("rate=%d", rate), func(b *testing.B) {
-			blockSize := rate / blocksPerSecond
-			load := executionLoad{B: b, random: rand.New(rand.NewPCG(1, 2))}
-			load.state = pooltest.OpenLedger(b, pooltest.NewNetwork(b, 1), nil, loadAccountCount)
-			for range 32 * blocksPerSecond {
-				load.executeBlock(load.buildBlock(blockSize))
-			}
-			var cpuTime, longestTime time.Duration
-			payloadSize, maxAnonymousKiB := 0, 0
-			for b.Loop() {
-				block, encoded := load.buildBlock(blockSize)
-				start, startCPUTime := time.Now(), getCPUTime(b)
-				load.executeBlock(block, encoded)
-				cpuTime, longestTime = cpuTime+getCPUTime(b)-startCPUTime, max(longestTime, time.Since(start))
-				payloadSize, maxAnonymousKiB = payloadSize+len(encoded), max(maxAnonymousKiB, readAnonymousKiB(b))
-			}
-			var memory runtime.MemStats
-			runtime.GC()
-			runtime.ReadMemStats(&memory)
-			transferCount := float64(b.N * blockSize)
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(float64(cpuTime)/transferCount, "cpu-ns/transfer")
-			b.ReportMetric(float64(payloadSize)/transferCount, "B/transfer")
-			b.ReportMetric(longestTime.Seconds()*1000, "max-ms/block")
-			b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
-			b.ReportMetric(float64(maxAnonymousKiB)/(1<<10), "max-anonymous-MiB")
-		})
+	for _, load := range []executionLoad{
+		{1e6, 300, 10, 1}, {1e6, 1500, 15, 1}, {1e6, 4000, 16, 1}, {1e7, 300, 10, 1}, {1e7, 1500, 15, 1}, {1e7, 4000, 16, 1},
+		{1e6, 300, 10, 5}, {1e6, 1500, 15, 5},
+	} {
+		b.Run(fmt.Sprintf("accounts=%dM/block=%d/ledgers=%d", load.accountCount/1e6, load.blockSize, load.ledgerCount), load.runBenchmark)
 	}
+}
+
+func (l executionLoad) runBenchmark(b *testing.B) {
+	r := executionRun{B: b, executionLoad: l, random: rand.New(rand.NewPCG(1, 2)), pending: make([]application.Payload, l.ledgerCount)}
+	for range l.ledgerCount {
+		r.ledgers = append(r.ledgers, pooltest.OpenLedger(b, pooltest.NewNetwork(b, 1), nil, l.accountCount))
+	}
+	r.last.ID = r.ledgers[0].GetLastCommit().BlockID
+	for range 32 * l.blocksPerSecond {
+		r.processBlock(r.buildBlock())
+	}
+	var cpuTimes []time.Duration
+	var totalTime time.Duration
+	var allocatedBytes uint64
+	maxAnonymousKiB := 0
+	for b.Loop() {
+		block, encoded := r.buildBlock()
+		startBytes, startTime := getAllocatedBytes(), getCPUTime(b)
+		r.processBlock(block, encoded)
+		// The flushes do the work that the block has released.
+		runtime.Gosched()
+		cpuTime := getCPUTime(b) - startTime
+		cpuTimes, totalTime, allocatedBytes = append(cpuTimes, cpuTime), totalTime+cpuTime, allocatedBytes+getAllocatedBytes()-startBytes
+		maxAnonymousKiB = max(maxAnonymousKiB, readAnonymousKiB(b))
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	slices.Sort(cpuTimes)
+	ledgerCount := float64(l.ledgerCount)
+	transferCount := float64(b.N*l.blockSize) * ledgerCount
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(totalTime)/transferCount, "cpu-ns/transfer")
+	b.ReportMetric(float64(allocatedBytes)/transferCount, "allocated-B/transfer")
+	for unit, index := range map[string]int{"p50-ms/block": b.N / 2, "p99-ms/block": b.N * 99 / 100, "max-ms/block": b.N - 1} {
+		b.ReportMetric(cpuTimes[index].Seconds()*1000/ledgerCount, unit)
+	}
+	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20)/ledgerCount, "heap-MiB")
+	b.ReportMetric(float64(maxAnonymousKiB)/(1<<10)/ledgerCount, "max-anonymous-MiB")
 }
