@@ -107,17 +107,20 @@ func (l *Ledger) findBatchAccounts(found []TransferAccounts, transfers []*transf
 			indexes[position] = l.table.findNewAccount(addresses[position])
 		}
 	}
+	var reads recordReads
+	var senders [readBatchSize]record
 	for position := range found {
 		found[position] = TransferAccounts{SenderIndex: indexes[position], RecipientIndex: indexes[count+position]}
+		if indexes[position] != NoAccount {
+			reads.addRead(indexes[position], position)
+		}
 	}
-	l.table.prefetchRecords(indexes[:count])
+	if err := l.table.readRecords(senders[:], &reads); err != nil {
+		return err
+	}
 	for position := range found {
 		if accounts := &found[position]; accounts.SenderIndex != NoAccount {
-			sender, err := l.table.getRecord(accounts.SenderIndex)
-			if err != nil {
-				return err
-			}
-			accounts.SenderSpendable = l.getSpendable(&transfers[position].Sender, accounts.SenderIndex, sender.balance)
+			accounts.SenderSpendable = l.getSpendable(&transfers[position].Sender, accounts.SenderIndex, senders[position].balance)
 		}
 	}
 	return nil

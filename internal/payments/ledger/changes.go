@@ -10,16 +10,17 @@ import (
 
 const filterBitsPerSlot = 4
 
-// changeSet holds the accounts that one block changed or created.
+// changeSet holds the accounts that one block changed or created. Until removeUnchanged, it also holds those that the block has loaded.
 type changeSet struct {
 	hasher indexHasher
 	// slots is a table with linear probing. A slot holds a position in indexes plus 1, or 0.
 	slots []uint32
 	// filter has filterBitsPerSlot bits per slot, and the bit of each index is set. Most searches
 	// fail and end here, in an eighth of the memory.
-	filter  []byte
-	indexes []AccountIndex
-	records []record
+	filter    []byte
+	indexes   []AccountIndex
+	records   []record
+	isChanged []bool
 
 	newAddresses []chain.PublicKey
 	newIndexes   map[chain.PublicKey]AccountIndex
@@ -32,7 +33,7 @@ func (c *changeSet) resetChanges(entryCount int) {
 	filterSize := slotCount*filterBitsPerSlot/8 + 1
 	*c = changeSet{
 		hasher: newIndexHasher(), slots: slices.Grow(c.slots[:0], slotCount)[:slotCount],
-		filter: slices.Grow(c.filter[:0], filterSize)[:filterSize], indexes: c.indexes[:0], records: c.records[:0],
+		filter: slices.Grow(c.filter[:0], filterSize)[:filterSize], indexes: c.indexes[:0], records: c.records[:0], isChanged: c.isChanged[:0],
 	}
 	clear(c.slots)
 	clear(c.filter)
@@ -65,15 +66,37 @@ func (c *changeSet) getRecord(index AccountIndex) (record, bool) {
 	return record{}, false
 }
 
-func (c *changeSet) setRecord(index AccountIndex, value record) {
+// insertAccount returns the position of index in c.indexes. A new account has a zero record.
+func (c *changeSet) insertAccount(index AccountIndex) int {
 	slot := c.probeSlots(index)
 	if *slot == 0 {
-		c.indexes, c.records = append(c.indexes, index), append(c.records, value)
+		c.indexes, c.records, c.isChanged = append(c.indexes, index), append(c.records, record{}), append(c.isChanged, false)
 		*slot = uint32(len(c.indexes))
 		bits, mask := c.getFilterBit(index)
 		*bits |= mask
 	}
-	c.records[*slot-1] = value
+	return int(*slot - 1)
+}
+
+func (c *changeSet) setRecord(index AccountIndex, value record) {
+	position := c.insertAccount(index)
+	c.records[position], c.isChanged[position] = value, true
+}
+
+// removeUnchanged removes the accounts that were only loaded.
+func (c *changeSet) removeUnchanged() {
+	if !slices.Contains(c.isChanged, false) {
+		return
+	}
+	loaded := *c
+	c.indexes, c.records, c.isChanged = c.indexes[:0], c.records[:0], c.isChanged[:0]
+	clear(c.slots)
+	clear(c.filter)
+	for position, isChanged := range loaded.isChanged {
+		if isChanged {
+			c.setRecord(loaded.indexes[position], loaded.records[position])
+		}
+	}
 }
 
 func (c *changeSet) createAccount(address *chain.PublicKey, index AccountIndex) {
@@ -136,14 +159,41 @@ func (v *blockView) resolveAccount(index AccountIndex, address *chain.PublicKey)
 	return index
 }
 
-func (v *blockView) getRecord(index AccountIndex) record {
-	if changed, found := v.changes.getRecord(index); found {
-		return changed
-	}
-	for _, ancestor := range slices.Backward(v.ancestors) {
-		if changed, found := ancestor.changes.getRecord(index); found {
-			return changed
+// loadRecords adds at most prefetchBatchSize accounts to v.changes, so that their cache misses overlap. It skips NoAccount.
+func (v *blockView) loadRecords(indexes []AccountIndex) {
+	changes, first := v.changes, len(v.changes.indexes)
+	for _, index := range indexes {
+		if index != NoAccount {
+			changes.insertAccount(index)
 		}
+	}
+	var reads recordReads
+	for position := first; position < len(changes.indexes); position++ {
+		index, found := changes.indexes[position], false
+		if changes.records[position], found = v.findAncestorRecord(index); !found {
+			reads.addRead(index, position)
+		}
+	}
+	if err := v.ledger.table.readRecords(changes.records, &reads); err != nil {
+		v.readError = err
+	}
+}
+
+func (v *blockView) findAncestorRecord(index AccountIndex) (record, bool) {
+	for depth := len(v.ancestors) - 1; depth >= 0; depth-- {
+		if changed, found := v.ancestors[depth].changes.getRecord(index); found {
+			return changed, true
+		}
+	}
+	return record{}, false
+}
+
+func (v *blockView) getRecord(index AccountIndex) record {
+	if slot := *v.changes.probeSlots(index); slot != 0 {
+		return v.changes.records[slot-1]
+	}
+	if changed, found := v.findAncestorRecord(index); found {
+		return changed
 	}
 	stored, err := v.ledger.table.getRecord(index)
 	if err != nil {

@@ -74,7 +74,7 @@ func (l *Ledger) executeBlock(block *chain.Block, payload *Payload) (outcomes []
 	result := l.speculated[0]
 	l.speculated = slices.Delete(l.speculated, 0, 1)
 	l.applyResult(result)
-	l.spareResult = result
+	l.recycleResult(result)
 	return result.outcomes, nil
 }
 

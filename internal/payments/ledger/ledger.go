@@ -125,8 +125,8 @@ type Ledger struct {
 	cancelFlushes context.CancelFunc
 	// speculated is a chain of blocks that starts after the last executed one.
 	speculated []*blockResult
-	// spareResult, if not nil, provides the memory of the next result.
-	spareResult *blockResult
+	// spareResults provide the memory of the next results.
+	spareResults []*blockResult
 	// failure is the error that stopped execution.
 	failure error
 

@@ -26,20 +26,15 @@ func (l *Ledger) GetReplayState() ReplayState {
 // LookupKeys returns the status of each transfer after the block at state.Height. A closed
 // ledger has forgotten every transfer.
 func (l *Ledger) LookupKeys(keys []transfer.Key) (statuses []replay.Status, state ReplayState) {
-	statuses = slices.Repeat([]replay.Status{replay.Forgotten}, len(keys))
 	l.tableLock.RLock()
 	defer l.tableLock.RUnlock()
 	commit := l.lastCommit.Load()
 	state = ReplayState{Height: commit.Height, Time: commit.Time}
 	if l.table.isClosed() {
-		return statuses, state
+		return slices.Repeat([]replay.Status{replay.Forgotten}, len(keys)), state
 	}
 	state.FreeCount = l.config.Network.Parameters.GetReplayCapacity() - l.table.replaySet.Len()
-	sealEnd := transfer.GetSealEnd(commit)
-	for index, key := range keys {
-		statuses[index] = l.table.replaySet.GetStatus(key, sealEnd)
-	}
-	return statuses, state
+	return l.table.replaySet.GetStatuses(keys, transfer.GetSealEnd(commit)), state
 }
 
 // FindRecentSeal returns the seal that covers key, or nil unless one of the latest executed blocks has it.

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -26,13 +24,14 @@ func (l *Ledger) getSpendable(address *chain.PublicKey, index AccountIndex, bala
 func (v *blockView) applyEntries(entries []Entry) ([]byte, error) {
 	v.changes.resetChanges(len(entries))
 	v.replay.DiscardKeys()
+	defer v.changes.removeUnchanged()
 	if v.rules < chain.RulesVersion2 {
-		return v.applyEach(entries, v.applyNonceEntry)
+		return v.applyBatches(entries, v.applyNonceBatch)
 	}
 	if err := v.readState(v.openTreasury); err != nil {
 		return nil, err
 	}
-	outcomes, err := v.applyEach(entries, v.applyEntry)
+	outcomes, err := v.applyBatches(entries, v.applyBatch)
 	if err != nil {
 		return nil, err
 	}
@@ -47,21 +46,42 @@ func (v *blockView) readState(read func()) error {
 	})
 }
 
-func (v *blockView) applyEach(entries []Entry, applyEntry func(*Entry) transfer.Outcome) ([]byte, error) {
-	outcomes := make([]byte, 0, len(entries))
-	for batch := range slices.Chunk(entries, readBatchSize) {
+// applyBatches calls applyBatch for at most readBatchSize entries at a time, whose accounts it has loaded.
+func (v *blockView) applyBatches(entries []Entry, applyBatch func(outcomes []byte, batch []Entry)) ([]byte, error) {
+	outcomes := make([]byte, len(entries))
+	for first := 0; first < len(entries); first += readBatchSize {
+		batch := entries[first:min(first+readBatchSize, len(entries))]
 		err := v.readState(func() {
 			var buffer indexBatch
-			v.ledger.table.prefetchRecords(buffer.listAccounts(batch))
-			for index := range batch {
-				outcomes = append(outcomes, byte(applyEntry(&batch[index])))
-			}
+			v.loadRecords(buffer.listAccounts(batch))
+			applyBatch(outcomes[first:], batch)
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
 	return outcomes, nil
+}
+
+// applyBatch executes entries under rules version 2.
+func (v *blockView) applyBatch(outcomes []byte, batch []Entry) {
+	var keys [readBatchSize]transfer.Key
+	var isInherited [readBatchSize]bool
+	for index := range batch {
+		keys[index].ExpiresAt, keys[index].ID = batch[index].ExpiresAt, batch[index].ID
+	}
+	v.replay.FindInherited(isInherited[:], keys[:len(batch)])
+	for index := range batch {
+		if !isInherited[index] {
+			outcomes[index] = byte(v.applyEntry(&batch[index]))
+		}
+	}
+}
+
+func (v *blockView) applyNonceBatch(outcomes []byte, batch []Entry) {
+	for index := range batch {
+		outcomes[index] = byte(v.applyNonceEntry(&batch[index]))
+	}
 }
 
 // openTreasury sets v.treasuryIndex. The first block of rules version 2 creates the account.
@@ -98,12 +118,11 @@ func (v *blockView) isOrderable(entry *Entry) bool {
 	isInWindow := !entry.IsExpired(v.time) && !entry.IsEarly(v.time, parameters.GetExpiryWindowSeconds())
 	isFeePayable := entry.MaxFee >= parameters.TransferFee && (parameters.TransferFee == 0 || v.treasuryIndex != NoAccount)
 	// The window implies isUnsealed while block times do not fall. Executing at most once does not rely on that.
-	key := entry.GetKey(entry.ID)
-	isUnsealed := transfer.CompareKeys(key, v.sealEnd) >= 0
-	return isInWindow && isUnsealed && isFeePayable && v.replay.GetSetSize() < parameters.GetReplayCapacity() && !v.replay.Contains(key)
+	isUnsealed := entry.ExpiresAt > v.sealEnd.ExpiresAt || transfer.CompareKeys(entry.GetKey(entry.ID), v.sealEnd) >= 0
+	return isInWindow && isUnsealed && isFeePayable && v.replay.GetSetSize() < parameters.GetReplayCapacity() && !v.replay.HasAdded(&entry.ID)
 }
 
-// applyEntry executes one entry under rules version 2. An entry with a nonce counts as expired.
+// applyEntry executes an entry that no earlier block has ordered. An entry with a nonce counts as expired.
 func (v *blockView) applyEntry(entry *Entry) transfer.Outcome {
 	senderIndex := v.resolveAccount(entry.SenderIndex, &entry.Sender)
 	if senderIndex == NoAccount || sigverify.IsSmallOrder(entry.Sender) || !v.isOrderable(entry) {

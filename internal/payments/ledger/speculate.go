@@ -12,6 +12,9 @@ import (
 // maxSpeculatedBlocks bounds the memory of speculation and the cost of reading through it.
 const maxSpeculatedBlocks = 16
 
+// maxSpareResults covers the usual variation of the number of speculated blocks.
+const maxSpareResults = 3
+
 // Speculate returns the commit that Execute will return for block if it becomes final. Nothing of
 // the block reaches a file, a snapshot, a read or the validity of payloads before then.
 //
@@ -71,14 +74,27 @@ func (l *Ledger) discardSpeculation(depth int) {
 	l.speculated = slices.Delete(l.speculated, depth, len(l.speculated))
 }
 
+// recycleResult lets a later block reuse the memory of result.
+func (l *Ledger) recycleResult(result *blockResult) {
+	if len(l.spareResults) < maxSpareResults {
+		result.recent, l.spareResults = nil, append(l.spareResults, result)
+	}
+}
+
+func (l *Ledger) allocateResult() *blockResult {
+	last := len(l.spareResults) - 1
+	if last < 0 {
+		return new(blockResult)
+	}
+	result := l.spareResults[last]
+	l.spareResults = slices.Delete(l.spareResults, last, last+1)
+	return result
+}
+
 // pushResult computes the block that follows the speculated ones and appends it to them. A
 // snapshot root that is due at its height must have been computed.
 func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
-	result := l.spareResult
-	if result == nil {
-		result = new(blockResult)
-	}
-	l.spareResult = nil
+	result := l.allocateResult()
 	parent := l.getParentCommit(len(l.speculated))
 	commit := l.config.Network.BeginCommit(&parent, block)
 	if height, isDue := l.getDueSnapshot(block.Height); isDue {

@@ -103,16 +103,38 @@ func (t *accountTable) getRecord(index AccountIndex) (record, error) {
 	return t.layout.getRecord(index)
 }
 
-// prefetchRecords loads what getRecord reads for indexes, which it overwrites.
-func (t *accountTable) prefetchRecords(indexes []AccountIndex) {
+// recordReads lists at most prefetchBatchSize existing accounts, and the position for the record of each.
+type recordReads struct {
+	indexes   indexBatch
+	positions [prefetchBatchSize]int32
+	count     int
+}
+
+func (r *recordReads) addRead(index AccountIndex, position int) {
+	r.indexes[r.count], r.positions[r.count] = index, int32(position)
+	r.count++
+}
+
+// readRecords is getRecord for each of reads, which it overwrites. Their cache misses overlap.
+func (t *accountTable) readRecords(records []record, reads *recordReads) (err error) {
 	for _, overlay := range slices.Backward(t.overlays) {
+		indexes := reads.indexes[:reads.count]
 		overlay.records.prefetchSlots(indexes)
-		indexes = slices.DeleteFunc(indexes, func(index AccountIndex) bool {
-			_, found := overlay.records.getRecord(index)
-			return found
-		})
+		reads.count = 0
+		for number, index := range indexes {
+			position, found := int(reads.positions[number]), false
+			if records[position], found = overlay.records.getRecord(index); !found {
+				reads.addRead(index, position)
+			}
+		}
 	}
-	t.layout.prefetchRecords(indexes)
+	t.layout.prefetchRecords(reads.indexes[:reads.count])
+	for number, index := range reads.indexes[:reads.count] {
+		if records[reads.positions[number]], err = t.layout.getRecord(index); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // applyChanges adds one block to the active overlay.

@@ -15,7 +15,7 @@ const (
 	// pageCapacity bounds the ids that one search reads and one insertion moves, whichever ids senders choose.
 	pageCapacity = 64
 	// A full page moves ids to a neighbor with minFreeCount free slots, and otherwise splits.
-	minFreeCount = 4
+	minFreeCount = 8
 )
 
 // bucket holds the ids that expire in one second.
@@ -83,24 +83,40 @@ func (b *bucket) findPage(id *chain.Hash) int {
 	return low
 }
 
-// findID returns the position of id, or the position for inserting it.
-func (b *bucket) findID(id *chain.Hash) (pageIndex, index int, found bool) {
+// estimatePosition returns the page of id, and an index in it that is close to that of id if the ids are uniform. It reads no page.
+func (b *bucket) estimatePosition(id *chain.Hash) (pageIndex, index int) {
 	pageIndex = b.findPage(id)
 	p, endPrefix := &b.pages[pageIndex], uint64(math.MaxUint64)
 	if pageIndex+1 < len(b.pages) {
 		endPrefix = b.pages[pageIndex+1].prefix
 	}
-	// Ids are usually uniform, so an interpolation misses by a few.
-	if prefix := getPrefix(id); prefix > p.prefix {
-		index = min(int(float64(prefix-p.prefix)/float64(endPrefix-p.prefix)*float64(len(p.ids))), len(p.ids))
-	}
-	for index > 0 && !isLess(&p.ids[index-1], id) {
+	// The shifts keep the product within 64 bits, and the added 1 keeps the index within the page.
+	offset, width := (max(getPrefix(id), p.prefix)-p.prefix)>>8, (endPrefix-p.prefix)>>8+1
+	return pageIndex, int(offset * uint64(len(p.ids)) / width)
+}
+
+// searchFrom returns the index of id, or the index for inserting it. It starts at index.
+func (p *page) searchFrom(index int, id *chain.Hash) (_ int, found bool) {
+	ids, prefix := p.ids, getPrefix(id)
+	for index > 0 && getPrefix(&ids[index-1]) >= prefix {
 		index--
 	}
-	for index < len(p.ids) && isLess(&p.ids[index], id) {
+	for index < len(ids) && getPrefix(&ids[index]) < prefix {
 		index++
 	}
-	return pageIndex, index, index < len(p.ids) && p.ids[index] == *id
+	for ; index < len(ids) && getPrefix(&ids[index]) == prefix; index++ {
+		if order := bytes.Compare(ids[index][:], id[:]); order >= 0 {
+			return index, order == 0
+		}
+	}
+	return index, false
+}
+
+// findID returns the position of id, or the position for inserting it.
+func (b *bucket) findID(id *chain.Hash) (pageIndex, index int, found bool) {
+	pageIndex, index = b.estimatePosition(id)
+	index, found = b.pages[pageIndex].searchFrom(index, id)
+	return pageIndex, index, found
 }
 
 func (b *bucket) insertID(id *chain.Hash) {
@@ -111,7 +127,10 @@ func (b *bucket) insertID(id *chain.Hash) {
 	}
 	p := &b.pages[pageIndex]
 	p.makeWritable()
-	p.setIDs(slices.Insert(p.ids, index, *id))
+	ids := p.ids[:len(p.ids)+1]
+	copy(ids[index+1:], p.ids[index:])
+	ids[index] = *id
+	p.setIDs(ids)
 }
 
 // freePageSlots moves ids out of the full page at index.
@@ -129,12 +148,16 @@ func (b *bucket) freePageSlots(index int) {
 
 // balancePages divides the ids of two neighbors equally.
 func balancePages(left, right *page) {
-	var buffer [2 * pageCapacity]chain.Hash
-	ids := append(append(buffer[:0], left.ids...), right.ids...)
 	left.makeWritable()
 	right.makeWritable()
-	left.setIDs(append(left.ids[:0], ids[:len(ids)/2]...))
-	right.setIDs(append(right.ids[:0], ids[len(ids)/2:]...))
+	if leftCount := (len(left.ids) + len(right.ids)) / 2; leftCount < len(left.ids) {
+		right.setIDs(slices.Insert(right.ids, 0, left.ids[leftCount:]...))
+		left.ids = left.ids[:leftCount]
+	} else {
+		movedCount := leftCount - len(left.ids)
+		left.ids = append(left.ids, right.ids[:movedCount]...)
+		right.setIDs(right.ids[:copy(right.ids, right.ids[movedCount:])])
+	}
 }
 
 // removeFirst removes at most maxCount of the lowest ids, and returns their number.

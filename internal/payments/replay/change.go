@@ -18,8 +18,7 @@ type Change struct {
 	// startCount is the number of ids before the block.
 	startCount int
 
-	added    []transfer.Key
-	addedIDs map[chain.Hash]struct{}
+	added keyList
 	// minExpiresAt is the earliest expiry in added.
 	minExpiresAt uint64
 	// seal is nil if the block seals no range.
@@ -29,12 +28,9 @@ type Change struct {
 // Reset makes c the empty change of a block that follows base and ancestors. It reuses the memory of c.
 // Until SealExpired has returned, base and ancestors must not change.
 func (c *Change) Reset(base *Set, ancestors []*Change) {
-	if c.addedIDs == nil {
-		c.addedIDs = map[chain.Hash]struct{}{}
-	}
 	c.base, c.ancestors, c.startCount = base, ancestors, base.count
 	for _, ancestor := range ancestors {
-		c.startCount += len(ancestor.added)
+		c.startCount += len(ancestor.added.keys)
 		if ancestor.seal != nil {
 			c.startCount -= len(ancestor.seal.Keys)
 		}
@@ -44,25 +40,31 @@ func (c *Change) Reset(base *Set, ancestors []*Change) {
 
 // DiscardKeys reverts every AddKey since Reset.
 func (c *Change) DiscardKeys() {
-	clear(c.addedIDs)
-	c.added, c.minExpiresAt, c.seal = c.added[:0], math.MaxUint64, nil
+	c.added.clearKeys()
+	c.minExpiresAt, c.seal = math.MaxUint64, nil
 }
 
 // GetSetSize returns the number of ids, with those that the block has added so far.
-func (c *Change) GetSetSize() int { return c.startCount + len(c.added) }
+func (c *Change) GetSetSize() int { return c.startCount + len(c.added.keys) }
 
-// Contains reports whether this or an earlier block ordered key, which must not have expired.
-func (c *Change) Contains(key transfer.Key) bool {
-	hasAdded := func(change *Change) bool {
-		_, found := change.addedIDs[key.ID]
-		return found
+// FindInherited sets isFound[i] to whether an earlier block ordered keys[i], which must not have expired.
+func (c *Change) FindInherited(isFound []bool, keys []transfer.Key) {
+	c.base.findKeys(isFound, keys)
+	for _, ancestor := range c.ancestors {
+		for index := range keys {
+			if ancestor.added.containsID(&keys[index].ID) {
+				isFound[index] = true
+			}
+		}
 	}
-	return hasAdded(c) || slices.ContainsFunc(c.ancestors, hasAdded) || c.base.Contains(key)
 }
 
-// AddKey adds a key that has not expired and for which Contains is false.
+// HasAdded reports whether this block ordered the transfer with id.
+func (c *Change) HasAdded(id *chain.Hash) bool { return c.added.containsID(id) }
+
+// AddKey adds a key that has not expired and that neither this nor an earlier block ordered.
 func (c *Change) AddKey(key transfer.Key) {
-	c.added, c.addedIDs[key.ID] = append(c.added, key), struct{}{}
+	c.added.appendKey(&key)
 	c.minExpiresAt = min(c.minExpiresAt, key.ExpiresAt)
 }
 
@@ -86,7 +88,7 @@ func (c *Change) collectExpired(expired transfer.KeyRange, maxCount int) transfe
 		if ancestor.minExpiresAt >= expired.End.ExpiresAt {
 			continue
 		}
-		for _, key := range ancestor.added {
+		for _, key := range ancestor.added.keys {
 			if expired.Contains(key) {
 				speculated = append(speculated, key)
 			}

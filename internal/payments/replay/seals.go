@@ -57,18 +57,21 @@ const (
 	Forgotten
 )
 
-// GetStatus returns the status of key. sealEnd is that of the last block that the set has applied.
-func (s *Set) GetStatus(key, sealEnd transfer.Key) Status {
-	var isOrdered bool
-	if transfer.CompareKeys(key, sealEnd) >= 0 {
-		isOrdered = s.Contains(key)
-	} else if seal := s.FindSeal(key); seal != nil {
-		_, isOrdered = slices.BinarySearchFunc(seal.Keys, key, transfer.CompareKeys)
-	} else {
-		return Forgotten
+// GetStatuses returns the status of each key. sealEnd is that of the last block that the set has applied.
+func (s *Set) GetStatuses(keys []transfer.Key, sealEnd transfer.Key) []Status {
+	statuses, isOrdered := make([]Status, len(keys)), make([]bool, len(keys))
+	s.findKeys(isOrdered, keys)
+	for index, key := range keys {
+		if transfer.CompareKeys(key, sealEnd) < 0 {
+			if seal := s.FindSeal(key); seal != nil {
+				_, isOrdered[index] = slices.BinarySearchFunc(seal.Keys, key, transfer.CompareKeys)
+			} else {
+				statuses[index] = Forgotten
+			}
+		}
+		if isOrdered[index] {
+			statuses[index] = Ordered
+		}
 	}
-	if isOrdered {
-		return Ordered
-	}
-	return Unordered
+	return statuses
 }

@@ -44,14 +44,50 @@ func (s *Set) findBucket(expiresAt uint64) (index int, found bool) {
 	return slices.BinarySearchFunc(s.buckets, expiresAt, func(b bucket, expiresAt uint64) int { return cmp.Compare(b.expiresAt, expiresAt) })
 }
 
-// Contains reports whether the transfer with key was ordered and is not sealed.
-func (s *Set) Contains(key transfer.Key) bool {
-	defer runtime.KeepAlive(s)
-	index, found := s.findBucket(key.ExpiresAt)
-	if found {
-		_, _, found = s.buckets[index].findID(&key.ID)
+// searchBatchSize is the number of searches whose cache misses overlap.
+const searchBatchSize = 64
+
+// searchStart is the result of bucket.estimatePosition. page is nil if the set has no such bucket.
+type searchStart struct {
+	page  *page
+	index int
+}
+
+// startSearches fills starts for at most searchBatchSize keys, and loads the ids around each. It computes all
+// addresses first, so that more loads fit in the processor's reorder buffer.
+func (s *Set) startSearches(starts *[searchBatchSize]searchStart, keys []transfer.Key) {
+	for position := range keys {
+		starts[position] = searchStart{}
+		if bucketIndex, found := s.findBucket(keys[position].ExpiresAt); found {
+			b := &s.buckets[bucketIndex]
+			pageIndex, index := b.estimatePosition(&keys[position].ID)
+			starts[position] = searchStart{page: &b.pages[pageIndex], index: index}
+		}
 	}
-	return found
+	var loaded byte
+	for _, start := range starts[:len(keys)] {
+		if start.page != nil {
+			ids := start.page.ids
+			loaded ^= ids[max(start.index-2, 0)][0] ^ ids[start.index][0] ^ ids[min(start.index+2, len(ids)-1)][0]
+		}
+	}
+	runtime.KeepAlive(loaded)
+}
+
+// findKeys sets isFound[i] to whether the transfer with keys[i] was ordered and is not sealed.
+func (s *Set) findKeys(isFound []bool, keys []transfer.Key) {
+	defer runtime.KeepAlive(s)
+	var starts [searchBatchSize]searchStart
+	clear(isFound[:len(keys)])
+	for batch := range slices.Chunk(keys, searchBatchSize) {
+		s.startSearches(&starts, batch)
+		for position, start := range starts[:len(batch)] {
+			if start.page != nil {
+				_, isFound[position] = start.page.searchFrom(start.index, &batch[position].ID)
+			}
+		}
+		isFound = isFound[len(batch):]
+	}
 }
 
 // ListKeys yields the keys in ascending order.
@@ -73,8 +109,12 @@ func (s *Set) ListKeys() iter.Seq[transfer.Key] {
 // ApplyChange applies the change of the next block.
 func (s *Set) ApplyChange(change *Change) {
 	defer runtime.KeepAlive(s)
-	for index := range change.added {
-		s.insertKey(&change.added[index])
+	var starts [searchBatchSize]searchStart
+	for batch := range slices.Chunk(change.added.keys, searchBatchSize) {
+		s.startSearches(&starts, batch)
+		for index := range batch {
+			s.insertKey(&batch[index])
+		}
 	}
 	if change.seal != nil {
 		s.removeFirst(len(change.seal.Keys))

@@ -89,6 +89,12 @@ type modelRun struct {
 	shortenedCount int
 }
 
+func isOrdered(change *Change, key transfer.Key) bool {
+	var isInherited [1]bool
+	change.FindInherited(isInherited[:], []transfer.Key{key})
+	return isInherited[0] || change.HasAdded(&key.ID)
+}
+
 func (r *modelRun) speculateBlock() {
 	parent, change := r.states[len(r.states)-1], new(Change)
 	next := modelState{keys: slices.Clone(parent.keys), second: parent.second + []uint64{0, 0, 0, 0, 0, 1, 1, 1, 1, 9}[r.random.IntN(10)]}
@@ -96,12 +102,12 @@ func (r *modelRun) speculateBlock() {
 	for range r.random.IntN(200) {
 		r.serial++
 		key := transfer.Key{ExpiresAt: next.second + r.random.Uint64N(3), ID: r.generateID(r.random, r.serial)}
-		if change.Contains(key) {
+		if isOrdered(change, key) {
 			r.Fatalf("new key %v is in the set", key)
 		}
 		change.AddKey(key)
 		next.keys = append(next.keys, key)
-		if old := next.keys[r.random.IntN(len(next.keys))]; old.ExpiresAt >= next.second && !change.Contains(old) {
+		if old := next.keys[r.random.IntN(len(next.keys))]; old.ExpiresAt >= next.second && !isOrdered(change, old) {
 			r.Fatalf("key %v is missing", old)
 		}
 	}
@@ -283,12 +289,16 @@ func BenchmarkSteadyState(b *testing.B) {
 			random, set, change := rand.New(rand.NewPCG(5, 6)), NewSet(), new(Change)
 			var parent chain.Commit
 			height, blockSize := 0, load.rate/20
+			keys, isInherited := make([]transfer.Key, blockSize), make([]bool, blockSize)
 			executeBlock := func() {
 				height++
 				change.Reset(set, nil)
-				for range blockSize {
-					key := transfer.Key{ExpiresAt: uint64(height/20 + 1 + load.firstOffset + random.IntN(load.offsetCount)), ID: generateUniformID(random, 0)}
-					if !change.Contains(key) {
+				for index := range keys {
+					keys[index] = transfer.Key{ExpiresAt: uint64(height/20 + 1 + load.firstOffset + random.IntN(load.offsetCount)), ID: generateUniformID(random, 0)}
+				}
+				change.FindInherited(isInherited, keys)
+				for index, key := range keys {
+					if !isInherited[index] && !change.HasAdded(&key.ID) {
 						change.AddKey(key)
 					}
 				}
