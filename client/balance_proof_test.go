@@ -151,8 +151,13 @@ func TestExpiryFileProvesOnlyAnUnorderedTransfer(t *testing.T) {
 		contents, err := fetched.EncodeFile(ledger.Network.ChainID)
 		expectNoError(t, err)
 		verified, threshold, err := VerifyExpiryFile(contents, parseNetwork(t, ledger), 0)
-		if expired.Signature = (Signature{}); err != nil || verified.Transfer != expired || verified.Height != 2 || threshold != rpctest.Threshold {
+		if err != nil || verified.Transfer != expired || verified.Height != 2 || threshold != rpctest.Threshold {
 			t.Fatalf("the proof is %+v at %d%% with error %v", verified, threshold, err)
+		}
+		variant := ordered
+		variant.MaxFee++
+		if _, _, err := client.GetExpiryProof(t.Context(), variant, 0); err == nil {
+			t.Error("an ordered transfer with a changed MaxFee has an expiry proof")
 		}
 		orderedID := ordered.ComputeID(ledger.Network.ChainID).String()
 		for name, change := range map[string]func(jsonObject){
@@ -160,6 +165,8 @@ func TestExpiryFileProvesOnlyAnUnorderedTransfer(t *testing.T) {
 			"no transfer":         func(file jsonObject) { delete(file, "transfer") },
 			"an ordered transfer": func(file jsonObject) { file["id"], file["transfer"].(jsonObject)["payment_id"] = orderedID, "0" },
 			"a nonce":             func(file jsonObject) { file["transfer"].(jsonObject)["nonce"] = 0 },
+			"no signature":        func(file jsonObject) { delete(file, "signature") },
+			"another signature":   func(file jsonObject) { file["signature"] = ordered.Signature },
 		} {
 			_, _, err := VerifyExpiryFile(changeFile(t, contents, change), parseNetwork(t, ledger), 0)
 			expectInvalid(t, name, err)

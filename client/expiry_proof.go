@@ -13,7 +13,7 @@ import (
 
 // ExpiryProof is a verified proof that Transfer was never ordered, and never will be.
 type ExpiryProof struct {
-	// Transfer has no signature if the proof is from a file.
+	// Transfer is signed by its sender. The proof says nothing about another transfer of the same payment.
 	Transfer Transfer
 	// Height is the block that proves the expiry.
 	Height Height

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
@@ -37,7 +38,7 @@ type FileStore struct {
 // NewFileStore returns the store at path, whose directory must exist.
 func NewFileStore(path string) *FileStore { return &FileStore{path} }
 
-// Load implements PaymentStore.
+// Load implements PaymentStore. It fails if the transfer has no valid signature.
 func (s *FileStore) Load(context.Context) (PaymentRecord, error) {
 	record, err := readPaymentFile(s.path)
 	if err == nil && record != (PaymentRecord{}) {
@@ -122,6 +123,9 @@ func decodePaymentFile(contents []byte) (PaymentRecord, error) {
 	}
 	if file.Version != paymentFileVersion || file.Transfer.ExpiresAt == 0 {
 		return PaymentRecord{}, fmt.Errorf("it has version %d and expires_at %d, expected version %d and a transfer", file.Version, file.Transfer.ExpiresAt, paymentFileVersion)
+	}
+	if err := file.verifyTransfer(sigverify.New()); err != nil {
+		return PaymentRecord{}, err
 	}
 	return file.PaymentRecord, nil
 }

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
 // ErrOtherPayment is wrapped by the error for a store that holds another payment, or one of another chain.
@@ -19,6 +22,15 @@ type PaymentRecord struct {
 	Threshold Percent `json:"threshold_percent"`
 	// Transfer is signed.
 	Transfer Transfer `json:"transfer"`
+}
+
+// verifyTransfer detects a changed field. That gives another id, whose expiry says nothing about the transfer that was sent.
+func (r *PaymentRecord) verifyTransfer(verifier chain.Verifier) error {
+	check := (*transfer.Transfer)(&r.Transfer).GetSignatureCheck(r.Transfer.ComputeID(r.ChainID))
+	if r.Transfer.validateFields() != nil || !verifier.VerifyAll([]chain.SignatureCheck{check}) {
+		return errors.New("the stored transfer is damaged: its signature or a field is invalid")
+	}
+	return nil
 }
 
 // PaymentStore holds the record of one payment, in a file or a database row, for all processes that may make that payment.
@@ -82,14 +94,13 @@ func (w *Wallet) submitRecord(ctx context.Context, record PaymentRecord, payment
 // SubmitRecord resends a stored transfer and waits for its result, at the record's threshold if that is higher. It needs no key.
 // It reports a refusal as StatusUnknown, because the transfer may have been sent before.
 func (c *Client) SubmitRecord(ctx context.Context, record PaymentRecord, options SubmitOptions) (Result, error) {
-	stored, id := &record.Transfer, record.Transfer.ComputeID(record.ChainID)
-	if stored.validateFields() != nil || !c.hasValidSignature(stored, id) {
-		// A changed field gives another id, whose expiry says nothing about the transfer that was sent.
-		return Result{}, errors.New("the stored transfer is damaged: its signature or a field is invalid")
+	if err := record.verifyTransfer(c.verifier); err != nil {
+		return Result{}, err
 	}
+	stored := &record.Transfer
 	if record.ChainID != c.network.ChainID {
 		return Result{}, fmt.Errorf("%w: transfer %s is for chain %s. An export of that chain may include it, so resolve it there",
-			ErrOtherPayment, id, record.ChainID)
+			ErrOtherPayment, stored.ComputeID(record.ChainID), record.ChainID)
 	}
 	options.Threshold = max(cmp.Or(options.Threshold, DefaultThreshold), record.Threshold)
 	result := c.Submit(ctx, *stored, options)

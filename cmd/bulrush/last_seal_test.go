@@ -36,6 +36,10 @@ func TestPaymentsOfAnExportedChainAreResolvedWithItsLastSeal(t *testing.T) {
 		w.writeFile(name, string(record.EncodeFile()))
 	}
 
+	edited := paid
+	edited.Transfer.MaxFee++
+	w.writeFile("edited.json", string(edited.EncodeFile()))
+
 	exported := requireMatch(t, w.runCommand("export --home first-0 --out export.csv"), `(?s)commit hash +(\w+).*seal root +(\w+)`)
 	w.writeFile("second.json", w.runCommand("genesis register --key 0.key --chain second --name a --address %s", w.getAddress(0, 0)))
 	output := w.runCommand("genesis build --chain second --out second second.json --accounts export.csv --commit-hash %s", exported[1])
@@ -45,6 +49,7 @@ func TestPaymentsOfAnExportedChainAreResolvedWithItsLastSeal(t *testing.T) {
 	for name, expected := range map[string]string{
 		"pending.json": "expired: the chain was exported", "scheduled.json": "expired: the chain was exported", "paid.json": "unknown: ordered",
 		"earlier.json": "unknown: pruned", "foreign.json": "but the seal is for chain", "absent.json": "is missing or empty",
+		"edited.json": "the stored transfer is damaged",
 	} {
 		w.requireFailure(expected, resolve, name, "export.csv.seal", "second")
 	}

@@ -12,7 +12,7 @@ import {
  *   salt?: unknown, predecessor_commit?: Record<string, unknown>, predecessor_seal_root?: unknown}} Genesis
  * @typedef {{version?: unknown, chain_id?: unknown, id?: unknown, transfer?: Record<string, unknown>,
  *   outcome?: unknown, height?: unknown, index?: unknown, path?: unknown, commits?: unknown,
- *   certificate?: unknown, summit_proof?: unknown, expiry_proof?: unknown}} ProofFile
+ *   certificate?: unknown, summit_proof?: unknown, signature?: unknown, expiry_proof?: unknown}} ProofFile
  * @typedef {{key: Buffer, weight: bigint}} Validator
  * @typedef {{chainId: Buffer, validators: Validator[], totalWeight: bigint, fee: number, windowSeconds: number}} Network
  * @typedef {{height: bigint, blockId: Buffer, previousHash: Buffer, outcomeRoot: Buffer, outcomeCount: bigint,
@@ -27,7 +27,8 @@ import {
 export const OUTCOMES = ["applied", "insufficient_funds", "below_minimum_balance", "account_limit_reached"];
 const DOMAINS = {
   chainId: 0x01, eraId: 0x02, body: 0x03, unitId: 0x04, unitSignature: 0x05, block: 0x07, commit: 0x08,
-  nonceTransferId: 0x0d, confirmation: 0x11, transferId: 0x12, leaf: 0x80, innerNode: 0x81, root: 0x82, segment: 0x83,
+  nonceTransferId: 0x0d, transferSignature: 0x0e, confirmation: 0x11, transferId: 0x12,
+  leaf: 0x80, innerNode: 0x81, root: 0x82, segment: 0x83,
 };
 const PARAMETER_BYTE_COUNTS = { era_rounds: 4, window: 4, max_payload_bytes: 4, minimum_balance: 8, snapshot_interval: 8 };
 // Each is hashed with its index, unless it is 0, false or absent.
@@ -388,6 +389,11 @@ function verifyExpiry(network, proof, commit) {
   // Only the transfer binds the id to its expiry. Every id is absent at another one.
   const expiresAt = parseInteger("transfer.expires_at", proof.transfer?.expires_at);
   const key = Buffer.concat([encodeUnsigned(8, expiresAt), parseHash("id", proof.id)]);
+  // Every id that nobody has signed is absent too, such as that of an ordered transfer with one changed field.
+  const message = Buffer.of(DOMAINS.transferSignature, ...parseHash("id", proof.id));
+  const signature = parseHex("signature", proof.signature);
+  const isSigned = signature.length === 64 && isValidSignature(parseHash("sender", proof.transfer?.sender), message, signature);
+  requireCondition(isSigned, "the sender has not signed the transfer");
   const reader = new Reader("expiry_proof", parseHex("expiry_proof", proof.expiry_proof));
   const [start, end, keyCount] = [reader.readBytes(KEY_BYTES), reader.readBytes(KEY_BYTES), reader.readVarint()];
   requireCondition(keyCount <= MAX_SEGMENT_KEY_COUNT, `key_count is ${keyCount}, expected at most 16`);
@@ -467,7 +473,7 @@ export function verifyProof(network, proof) {
   const expectedVersion = proof?.summit_proof ? 2 : 1;
   requireCondition(isExpiry || proof?.version === expectedVersion, `version is neither ${expectedVersion} nor ${EXPIRY_FILE_VERSION}`);
   requireCondition(parseHash("chain_id", proof.chain_id).equals(network.chainId), "chain_id is not that of the genesis");
-  requireKnownFields(proof, [...COMMON_FIELDS, ...(isExpiry ? ["expiry_proof"] : OUTCOME_FIELDS)]);
+  requireKnownFields(proof, [...COMMON_FIELDS, ...(isExpiry ? ["signature", "expiry_proof"] : OUTCOME_FIELDS)]);
   if (proof.transfer !== undefined && proof.transfer !== null) {
     requireCondition(computeTransferId(network, proof.transfer).equals(parseHash("id", proof.id)), "transfer does not hash to id");
   }

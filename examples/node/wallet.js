@@ -132,7 +132,8 @@ async function submitToNode(network, nodeUrl, { transfer, signature }) {
   if (status === "expired") {
     const { proofs: [{ height, absence }] } = await callMethod(nodeUrl, "GetExpiryProofs", { transfers: [{ id, expires_at: transfer.expires_at }] });
     const { commit_chain } = await callMethod(nodeUrl, "GetCommitChain", { height });
-    return { status, threshold_percent: verifyFields({ version: 3, expiry_proof: convertToHex(absence), ...convertCommitChain(commit_chain) }) };
+    const fields = { version: 3, signature, expiry_proof: convertToHex(absence), ...convertCommitChain(commit_chain) };
+    return { status, threshold_percent: verifyFields(fields) };
   }
   // A refusal describes one attempt at one node, which may have kept the transfer.
   return { status: "unknown", reason };

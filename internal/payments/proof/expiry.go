@@ -10,7 +10,8 @@ import (
 
 // Expiry shows that a transfer was never ordered, and never will be.
 type Expiry struct {
-	// Transfer needs no signature. Its fields bind the id to the expiry.
+	// Transfer's fields bind the id to the expiry. It must be signed, because every id that nobody has
+	// signed is absent: an ordered transfer with one changed field would otherwise have an expiry proof.
 	Transfer transfer.Transfer
 	Absence  *transfer.Absence
 	// Chain starts with the commit whose seal covers the transfer.
@@ -26,11 +27,14 @@ func (e *Expiry) Verify(network *chain.Network, verifier chain.Verifier, minimum
 	if err := VerifyExpiry(network.ChainID, GetFirstCommit(&e.Chain), &e.Transfer, e.Absence); err != nil {
 		return 0, err
 	}
+	if id := e.Transfer.ComputeID(network.ChainID); !verifier.VerifyAll([]chain.SignatureCheck{e.Transfer.GetSignatureCheck(id)}) {
+		return 0, fmt.Errorf("%w: the sender has not signed transfer %s, so its absence says nothing about a payment", chain.ErrInvalid, id)
+	}
 	return VerifyCommitChain(network, verifier, &e.Chain, minimumThreshold)
 }
 
 // VerifyExpiry checks that commit, which the caller has proved final, seals expired as never ordered.
-// Errors wrap chain.ErrInvalid.
+// The caller must also check the signature of expired. Errors wrap chain.ErrInvalid.
 func VerifyExpiry(chainID chain.Hash, commit *chain.Commit, expired *transfer.Transfer, absence *transfer.Absence) error {
 	switch {
 	case absence == nil:

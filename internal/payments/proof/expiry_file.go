@@ -13,6 +13,7 @@ type expiryFile struct {
 	fileHeader
 	ID          chain.Hash      `json:"id"`
 	Transfer    *transferFields `json:"transfer"`
+	Signature   chain.Signature `json:"signature"`
 	ExpiryProof HexBytes        `json:"expiry_proof"`
 	chainFields
 }
@@ -20,7 +21,8 @@ type expiryFile struct {
 // EncodeFile returns the contents of a proof file.
 func (e *Expiry) EncodeFile(chainID chain.Hash) ([]byte, error) {
 	return encodeFile(&expiryFile{
-		fileHeader{ExpiryFileVersion, chainID}, e.Transfer.ComputeID(chainID), buildTransferFields(&e.Transfer), e.Absence.Append(nil), buildChainFields(&e.Chain),
+		fileHeader{ExpiryFileVersion, chainID}, e.Transfer.ComputeID(chainID), buildTransferFields(&e.Transfer),
+		e.Transfer.Signature, e.Absence.Append(nil), buildChainFields(&e.Chain),
 	})
 }
 
@@ -39,5 +41,6 @@ func DecodeExpiryFile(contents []byte, network *chain.Network) (*Expiry, error) 
 	if expired == nil || expired.ComputeID(network.ChainID) != file.ID {
 		return nil, fmt.Errorf("%w: the transfer is missing, or its fields do not hash to the id %s", chain.ErrInvalid, file.ID)
 	}
+	expired.Signature = file.Signature
 	return &Expiry{Transfer: *expired, Absence: absence, Chain: *commitChain}, nil
 }

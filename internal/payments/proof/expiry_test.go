@@ -17,6 +17,8 @@ func TestEveryLinkOfAnExpiryIsVerified(t *testing.T) {
 	chainID := ledger.Network.ChainID
 	ordered, expired := ledger.SignTransfer(0, 1, 5), ledger.SignTransfer(0, 2, 5)
 	expired.ExpiresAt = ordered.ExpiresAt
+	signTransfer := func(changed *transfer.Transfer) { changed.Sign(chainID, rpctest.DeriveKey("account", 0)) }
+	signTransfer(&expired)
 	seal := transfer.BuildSeal(chainID, transfer.Segment{
 		KeyRange: transfer.KeyRange{End: transfer.Key{ExpiresAt: ordered.ExpiresAt + 1}},
 		Keys:     []transfer.Key{ordered.GetKey(ordered.ComputeID(chainID))},
@@ -26,9 +28,10 @@ func TestEveryLinkOfAnExpiryIsVerified(t *testing.T) {
 		"":                 func(*proof.Expiry) {},
 		"ordered transfer": func(e *proof.Expiry) { e.Transfer = ordered },
 		"omitted key":      func(e *proof.Expiry) { e.Transfer, e.Absence.Keys = ordered, nil },
-		"later expiry":     func(e *proof.Expiry) { e.Transfer.ExpiresAt++ },
-		"extended range":   func(e *proof.Expiry) { e.Transfer.ExpiresAt++; e.Absence.End.ExpiresAt++ },
-		"nonce":            func(e *proof.Expiry) { e.Transfer.ExpiresAt = 0 },
+		"later expiry":     func(e *proof.Expiry) { e.Transfer.ExpiresAt++; signTransfer(&e.Transfer) },
+		"extended range":   func(e *proof.Expiry) { e.Transfer.ExpiresAt++; e.Absence.End.ExpiresAt++; signTransfer(&e.Transfer) },
+		"nonce":            func(e *proof.Expiry) { e.Transfer.ExpiresAt = 0; signTransfer(&e.Transfer) },
+		"unsigned variant": func(e *proof.Expiry) { e.Transfer = ordered; e.Transfer.MaxFee++ },
 		"no absence":       func(e *proof.Expiry) { e.Absence = nil },
 		"no certificate":   func(e *proof.Expiry) { e.Chain.Certificate = nil },
 		"half the weight":  func(e *proof.Expiry) { e.Chain.Certificate = ledger.Certify(commit, 2) },
