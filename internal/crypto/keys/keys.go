@@ -35,13 +35,6 @@ func (k *PrivateKey) Sign(message []byte) chain.Signature {
 	return chain.Signature(voi.Sign(voi.PrivateKey(k.getBytes()), message))
 }
 
-// SignRandomized returns a valid signature of message that differs from every other one.
-func (k *PrivateKey) SignRandomized(message []byte) chain.Signature {
-	// The call fails only for invalid options or a failed read, and crypto/rand never returns an error.
-	signature, _ := voi.PrivateKey(k.getBytes()).Sign(rand.Reader, message, &voi.Options{AddedRandomness: true})
-	return chain.Signature(signature)
-}
-
 // GetPublicKey returns the public key.
 func (k *PrivateKey) GetPublicKey() chain.PublicKey {
 	return chain.PublicKey(k.getBytes()[ed25519.SeedSize:])
