@@ -16,10 +16,13 @@ import (
 // slabSlotCount makes a slab 256 KiB.
 const slabSlotCount = 128
 
+// maxAvailableSlabs keeps the memory of up to 131,072 expired ids for new ones, since a page fault is expensive on a virtual machine.
+const maxAvailableSlabs = 16
+
 // arena allocates the memory of pages outside the Go heap. Inside it, the ids would double the
 // collector's headroom, and a large set would keep the collector running at the soft memory limit.
 //
-// A slab is unmapped when all its slots are free, or when it is unreachable. The ids of a slot do not keep
+// A slab is unmapped when all its slots are free and enough others have free slots, or when it is unreachable. The ids of a slot do not keep
 // it reachable, so a method that reads them keeps its Set or Snapshot alive until it returns.
 type arena struct {
 	// mutex is needed because the cleanup of a Snapshot releases slots.
@@ -86,10 +89,10 @@ func (s *slot) releaseReference() {
 	owner, a := s.slab, s.slab.arena
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	switch owner.free = append(owner.free, s); len(owner.free) {
-	case 1:
+	switch owner.free = append(owner.free, s); {
+	case len(owner.free) == 1:
 		a.available = append(a.available, owner)
-	case slabSlotCount:
+	case len(owner.free) == slabSlotCount && len(a.available) > maxAvailableSlabs:
 		a.available = slices.DeleteFunc(a.available, func(candidate *slab) bool { return candidate == owner })
 		owner.cleanup.Stop()
 		unmapSlab(owner.mapping)

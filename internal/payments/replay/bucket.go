@@ -8,14 +8,15 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
 const (
-	// pageCapacity bounds the ids that one search reads and one insertion moves, whichever ids senders choose.
+	// pageCapacity bounds the ids that one search reads and one insertion moves in a page, whichever ids senders choose.
 	pageCapacity = 64
-	// A full page moves ids to a neighbor with minFreeCount free slots, and otherwise splits.
-	minFreeCount = 8
+	// If a page overflows, the ids of windowSize consecutive pages are divided equally, with at most
+	// maxDividedCount per page. So pages stay three quarters full, although uniform ids fill all at the same pace.
+	windowSize      = 5
+	maxDividedCount = 60
 )
 
 // bucket holds the ids that expire in one second.
@@ -41,12 +42,6 @@ func isLess(a, b *chain.Hash) bool {
 		return prefixA < prefixB
 	}
 	return bytes.Compare(a[:], b[:]) < 0
-}
-
-func newBucket(memory *arena, key *transfer.Key) bucket {
-	first := memory.allocatePage()
-	first.setIDs(append(first.ids, key.ID))
-	return bucket{arena: memory, expiresAt: key.ExpiresAt, pages: []page{first}}
 }
 
 // allocatePage returns a page without ids.
@@ -119,44 +114,75 @@ func (b *bucket) findID(id *chain.Hash) (pageIndex, index int, found bool) {
 	return pageIndex, index, found
 }
 
-func (b *bucket) insertID(id *chain.Hash) {
-	pageIndex, index, _ := b.findID(id)
-	for len(b.pages[pageIndex].ids) == pageCapacity {
-		b.freePageSlots(pageIndex)
-		pageIndex, index, _ = b.findID(id)
+// countBelowPage returns the number of ids, which are sorted, that belong before the page at pageIndex.
+func (b *bucket) countBelowPage(ids []chain.Hash, pageIndex int) (count int) {
+	if pageIndex == len(b.pages) {
+		return len(ids)
 	}
-	p := &b.pages[pageIndex]
-	p.makeWritable()
-	ids := p.ids[:len(p.ids)+1]
-	copy(ids[index+1:], p.ids[index:])
-	ids[index] = *id
-	p.setIDs(ids)
+	for p := &b.pages[pageIndex]; count < len(ids); count++ {
+		if prefix := getPrefix(&ids[count]); prefix > p.prefix || prefix == p.prefix && !isLess(&ids[count], &p.ids[0]) {
+			break
+		}
+	}
+	return count
 }
 
-// freePageSlots moves ids out of the full page at index.
-func (b *bucket) freePageSlots(index int) {
-	hasFreeSlots := func(index int) bool {
-		return index >= 0 && index < len(b.pages) && len(b.pages[index].ids) <= pageCapacity-minFreeCount
+// mergeIDs is append for two sorted lists without a common id. The result is sorted.
+func mergeIDs(ids, added []chain.Hash) []chain.Hash {
+	end := len(ids)
+	ids = slices.Grow(ids, len(added))[:end+len(added)]
+	for index := len(added) - 1; index >= 0; index-- {
+		id, start := &added[index], end
+		for prefix := getPrefix(id); start > 0 && getPrefix(&ids[start-1]) > prefix; {
+			start--
+		}
+		for start > 0 && isLess(id, &ids[start-1]) {
+			start--
+		}
+		copy(ids[start+index+1:], ids[start:end])
+		ids[start+index], end = *id, start
 	}
-	if hasFreeSlots(index - 1) {
-		index--
-	} else if !hasFreeSlots(index + 1) {
-		b.pages = slices.Insert(b.pages, index+1, b.arena.allocatePage())
-	}
-	balancePages(&b.pages[index], &b.pages[index+1])
+	return ids
 }
 
-// balancePages divides the ids of two neighbors equally.
-func balancePages(left, right *page) {
-	left.makeWritable()
-	right.makeWritable()
-	if leftCount := (len(left.ids) + len(right.ids)) / 2; leftCount < len(left.ids) {
-		right.setIDs(slices.Insert(right.ids, 0, left.ids[leftCount:]...))
-		left.ids = left.ids[:leftCount]
-	} else {
-		movedCount := leftCount - len(left.ids)
-		left.ids = append(left.ids, right.ids[:movedCount]...)
-		right.setIDs(right.ids[:copy(right.ids, right.ids[movedCount:])])
+// insertIDs adds sorted ids that b does not contain. It returns buffer, which is reusable memory.
+func (b *bucket) insertIDs(ids, buffer []chain.Hash) []chain.Hash {
+	if len(b.pages) == 0 {
+		b.divideIDs(0, 0, ids)
+		return buffer
+	}
+	for count := 0; len(ids) > 0; ids = ids[count:] {
+		pageIndex := b.findPage(&ids[0])
+		p := &b.pages[pageIndex]
+		if count = b.countBelowPage(ids, pageIndex+1); len(p.ids)+count <= pageCapacity {
+			p.makeWritable()
+			p.setIDs(mergeIDs(p.ids, ids[:count]))
+			continue
+		}
+		end := min(pageIndex+windowSize, len(b.pages))
+		start := max(0, end-windowSize)
+		buffer, count = buffer[:0], b.countBelowPage(ids, end)
+		for index := start; index < end; index++ {
+			buffer = append(buffer, b.pages[index].ids...)
+		}
+		buffer = mergeIDs(buffer, ids[:count])
+		b.divideIDs(start, end, buffer)
+	}
+	return buffer
+}
+
+// divideIDs replaces the content of the pages from start up to end by ids, and adds pages as needed.
+func (b *bucket) divideIDs(start, end int, ids []chain.Hash) {
+	pageCount := max(end-start, (len(ids)+maxDividedCount-1)/maxDividedCount)
+	b.pages = slices.Insert(b.pages, end, make([]page, start+pageCount-end)...)
+	for index := range pageCount {
+		p := &b.pages[start+index]
+		if p.slot == nil {
+			*p = b.arena.allocatePage()
+		}
+		p.ids = p.ids[:0]
+		p.makeWritable()
+		p.setIDs(append(p.ids, ids[index*len(ids)/pageCount:(index+1)*len(ids)/pageCount]...))
 	}
 }
 

@@ -13,9 +13,12 @@ package replay
 import (
 	"cmp"
 	"iter"
+	"math"
 	"runtime"
 	"slices"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/radixsort"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
@@ -26,6 +29,7 @@ type Set struct {
 	count   int
 	// recentSeals is a cache. It is not consensus state.
 	recentSeals sealCache
+	insertion   insertionMemory
 }
 
 // NewSet returns an empty set.
@@ -109,26 +113,59 @@ func (s *Set) ListKeys() iter.Seq[transfer.Key] {
 // ApplyChange applies the change of the next block.
 func (s *Set) ApplyChange(change *Change) {
 	defer runtime.KeepAlive(s)
-	var starts [searchBatchSize]searchStart
-	for batch := range slices.Chunk(change.added.keys, searchBatchSize) {
-		s.startSearches(&starts, batch)
-		for index := range batch {
-			s.insertKey(&batch[index])
-		}
-	}
+	s.insertKeys(change.added.keys)
 	if change.seal != nil {
 		s.removeFirst(len(change.seal.Keys))
 		s.recentSeals.addSeal(change.seal)
 	}
 }
 
-// insertKey adds a key that the set does not contain.
-func (s *Set) insertKey(key *transfer.Key) {
-	s.count++
-	if index, found := s.findBucket(key.ExpiresAt); found {
-		s.buckets[index].insertID(&key.ID)
-	} else {
-		s.buckets = slices.Insert(s.buckets, index, newBucket(s.arena, key))
+// insertionMemory is the reusable memory of insertKeys.
+type insertionMemory struct {
+	sorter      radixsort.Sorter
+	ids, window []chain.Hash
+}
+
+// sortKeys returns the positions of keys in ascending order of the keys.
+func (m *insertionMemory) sortKeys(keys []transfer.Key) []radixsort.Item {
+	minExpiresAt := uint64(math.MaxUint64)
+	for position := range keys {
+		minExpiresAt = min(minExpiresAt, keys[position].ExpiresAt)
+	}
+	items := m.sorter.AllocateItems(len(keys))
+	for position := range keys {
+		// The item's key has the same order as the transfer's, but more ties.
+		key := &keys[position]
+		coarseKey := min(key.ExpiresAt-minExpiresAt, 1<<16)<<16 | getPrefix(&key.ID)>>48
+		items[position] = radixsort.Item{Key: uint32(min(coarseKey, math.MaxUint32)), Position: uint32(position)}
+	}
+	items = m.sorter.SortItems()
+	for start, end := 0, 1; end <= len(items); end++ {
+		if end < len(items) && items[end].Key == items[start].Key {
+			continue
+		}
+		if end-start > 1 {
+			slices.SortFunc(items[start:end], func(a, b radixsort.Item) int { return transfer.CompareKeys(keys[a.Position], keys[b.Position]) })
+		}
+		start = end
+	}
+	return items
+}
+
+// insertKeys adds keys that the set does not contain. In sorted order, all keys of a page move its ids only once.
+func (s *Set) insertKeys(keys []transfer.Key) {
+	s.count += len(keys)
+	memory := &s.insertion
+	for items := memory.sortKeys(keys); len(items) > 0; {
+		expiresAt, ids := keys[items[0].Position].ExpiresAt, memory.ids[:0]
+		for ; len(items) > 0 && keys[items[0].Position].ExpiresAt == expiresAt; items = items[1:] {
+			ids = append(ids, keys[items[0].Position].ID)
+		}
+		index, found := s.findBucket(expiresAt)
+		if !found {
+			s.buckets = slices.Insert(s.buckets, index, bucket{arena: s.arena, expiresAt: expiresAt})
+		}
+		memory.ids, memory.window = ids, s.buckets[index].insertIDs(ids, memory.window)
 	}
 }
 

@@ -184,10 +184,28 @@ func TestSetMatchesNaiveModel(t *testing.T) {
 
 func buildUniformSet(secondCount, idsPerSecond int) *Set {
 	random, set := rand.New(rand.NewPCG(3, 4)), NewSet()
-	for index := range secondCount * idsPerSecond {
-		set.insertKey(&transfer.Key{ExpiresAt: uint64(index / idsPerSecond), ID: generateUniformID(random, 0)})
+	keys := make([]transfer.Key, secondCount*idsPerSecond)
+	for index := range keys {
+		keys[index] = transfer.Key{ExpiresAt: uint64(index / idsPerSecond), ID: generateUniformID(random, 0)}
+	}
+	for block := range slices.Chunk(keys, 1+idsPerSecond/20) {
+		set.insertKeys(block)
 	}
 	return set
+}
+
+func TestKeysOfOneBlockAreSortedAcrossDistantExpiries(t *testing.T) {
+	random, set := rand.New(rand.NewPCG(7, 8)), NewSet()
+	var keys []transfer.Key
+	for range 50 {
+		for _, expiresAt := range []uint64{1 << 40, 1<<16 + 1, 1 << 16, 1<<16 - 1, 1, 0} {
+			keys = append(keys, transfer.Key{ExpiresAt: expiresAt, ID: generateUniformID(random, 0)})
+		}
+	}
+	set.insertKeys(keys)
+	if slices.SortFunc(keys, transfer.CompareKeys); !slices.Equal(slices.Collect(set.ListKeys()), keys) {
+		t.Fatal("the keys of the set differ from the sorted keys of the block")
+	}
 }
 
 func TestPagesStayThreeQuartersFull(t *testing.T) {
@@ -254,7 +272,7 @@ func listSlabs(set *Set) map[*slab]bool {
 }
 
 func TestMemoryIsReleasedAfterTheSetAndItsLastSnapshot(t *testing.T) {
-	set := buildUniformSet(2, 10_000)
+	set := buildUniformSet(2, 100_000)
 	slabs, snapshot := listSlabs(set), set.Freeze()
 	countMapped := func() (count int) {
 		set.arena.mutex.Lock()
@@ -272,12 +290,12 @@ func TestMemoryIsReleasedAfterTheSetAndItsLastSnapshot(t *testing.T) {
 	if count := countMapped(); count < 2 || count != len(slabs) || !bytes.Equal(readSnapshot(t, snapshot), expected) {
 		t.Fatalf("%d of %d slabs are mapped, expected all, and an unchanged snapshot", count, len(slabs))
 	}
-	testutil.WaitUntil(t, time.Minute, "the slabs are unmapped", func() bool {
+	testutil.WaitUntil(t, time.Minute, "the slots are free", func() bool {
 		runtime.GC()
 		return countMapped() == 0
 	})
-	if len(set.arena.available) != 0 {
-		t.Fatalf("%d unmapped slabs are available", len(set.arena.available))
+	if count := len(set.arena.available); len(slabs) <= maxAvailableSlabs || count > maxAvailableSlabs {
+		t.Fatalf("%d of %d slabs stay mapped, expected at most %d of more", count, len(slabs), maxAvailableSlabs)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/payments/radixsort"
 )
 
 const (
@@ -62,17 +63,16 @@ type BlockChanges struct {
 
 // encodeChanged returns sorted entries in the memory of buffers.
 func (b *BlockChanges) encodeChanged(buffers *mergeBuffers) []byte {
-	order := buffers.order[:0]
-	for position := range b.ChangeCount {
+	items := buffers.sorter.AllocateItems(b.ChangeCount)
+	for position := range items {
 		index, _, _ := b.GetChange(position)
-		order = append(order, uint64(getChangedKey(index))<<32|uint64(position))
+		items[position] = radixsort.Item{Key: getChangedKey(index), Position: uint32(position)}
 	}
-	buffers.order, buffers.spareOrder = sortByHighHalf(order, slices.Grow(buffers.spareOrder[:0], len(order))[:len(order)])
-	entries := buffers.takeBuffer(len(order) * changedEntrySize)
-	for rank, item := range buffers.order {
-		_, balance, counter := b.GetChange(int(uint32(item)))
+	entries := buffers.takeBuffer(len(items) * changedEntrySize)
+	for rank, item := range buffers.sorter.SortItems() {
+		_, balance, counter := b.GetChange(int(item.Position))
 		entry := (*[changedEntrySize]byte)(entries[rank*changedEntrySize:])
-		binary.BigEndian.PutUint32(entry[:], uint32(item>>32))
+		binary.BigEndian.PutUint32(entry[:], item.Key)
 		binary.BigEndian.PutUint64(entry[indexSize:], balance)
 		binary.BigEndian.PutUint64(entry[indexSize+8:], counter)
 	}

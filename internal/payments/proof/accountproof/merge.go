@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	"github.com/bulrush-network/bulrush/internal/payments/radixsort"
 )
 
 // mergeBuffers is the reusable memory of Changes.AddBlock.
 type mergeBuffers struct {
-	order, spareOrder []uint64
-	entries           [2][]byte
+	sorter  radixsort.Sorter
+	entries [2][]byte
 }
 
 var mergeBufferPool = sync.Pool{New: func() any { return new(mergeBuffers) }}
@@ -18,34 +20,6 @@ var mergeBufferPool = sync.Pool{New: func() any { return new(mergeBuffers) }}
 func (b *mergeBuffers) takeBuffer(size int) []byte {
 	b.entries[0], b.entries[1] = slices.Grow(b.entries[1][:0], size)[:size], b.entries[0]
 	return b.entries[0]
-}
-
-// sortByHighHalf is a radix sort by the upper 32 bits. It returns items and spare, which has the same length, in either order.
-func sortByHighHalf(items, spare []uint64) (sorted, unused []uint64) {
-	var allBits uint64
-	for _, item := range items {
-		allBits |= item
-	}
-	for shift := uint(32); shift < 64; shift += 8 {
-		if byte(allBits>>shift) == 0 {
-			continue
-		}
-		var offsets [256]uint32
-		for _, item := range items {
-			offsets[byte(item>>shift)]++
-		}
-		var total uint32
-		for digit := range offsets {
-			offsets[digit], total = total, total+offsets[digit]
-		}
-		for _, item := range items {
-			offset := &offsets[byte(item>>shift)]
-			spare[*offset] = item
-			*offset++
-		}
-		items, spare = spare, items
-	}
-	return items, spare
 }
 
 // mergeEntries returns the sorted union of two sorted lists. For an equal key it has the entry of newer.
@@ -81,7 +55,9 @@ func mergeChanged(buffer, older, newer []byte) (merged, olderRest, newerRest []b
 		candidates := [2]*entry{(*entry)(newer[newerOffset:]), (*entry)(older[olderOffset:])}
 		difference := uint64(binary.BigEndian.Uint32(candidates[1][:])) - uint64(binary.BigEndian.Uint32(candidates[0][:]))
 		isOlderFirst, isNewerFirst := difference>>63, -difference>>63
-		*(*entry)(buffer[size:]) = *candidates[isOlderFirst]
+		// An assignment of the whole entry would call memmove.
+		source, destination := candidates[isOlderFirst], (*entry)(buffer[size:])
+		*(*[indexSize]byte)(destination[:]), *(*[RecordSize]byte)(destination[indexSize:]) = [indexSize]byte(source[:]), [RecordSize]byte(source[indexSize:])
 		olderOffset += int(1-isNewerFirst) * changedEntrySize
 		newerOffset += int(1-isOlderFirst) * changedEntrySize
 	}
