@@ -2139,3 +2139,357 @@ nextBlock:
 	VMOVDQU32   Z1, 448(AX)
 	VZEROUPPER
 	RET
+
+// func hashPair(digests *[2][32]byte, messages *[2][192]byte, blockCount int)
+// Requires: SHA, SSE2, SSSE3
+TEXT ·hashPair(SB), $0-24
+	MOVQ       digests+0(FP), AX
+	MOVQ       messages+8(FP), CX
+	MOVQ       blockCount+16(FP), DX
+	MOVOU      byteSwap<>+0(SB), X1
+	MOVOU      initialState<>+16(SB), X2
+	MOVOU      initialState<>+0(SB), X0
+	MOVOU      X2, X3
+	PUNPCKLQDQ X0, X3
+	PUNPCKHQDQ X0, X2
+	PSHUFD     $0xb1, X3, X3
+	PSHUFD     $0xb1, X2, X2
+	MOVOU      initialState<>+16(SB), X4
+	MOVOU      initialState<>+0(SB), X0
+	MOVOU      X4, X5
+	PUNPCKLQDQ X0, X5
+	PUNPCKHQDQ X0, X4
+	PSHUFD     $0xb1, X5, X5
+	PSHUFD     $0xb1, X4, X4
+
+nextBlock:
+	MOVOU       X3, (AX)
+	MOVOU       X2, 16(AX)
+	MOVOU       X5, 32(AX)
+	MOVOU       X4, 48(AX)
+	MOVOU       (CX), X6
+	PSHUFB      X1, X6
+	MOVOU       roundConstants<>+0(SB), X0
+	PADDD       X6, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       192(CX), X7
+	PSHUFB      X1, X7
+	MOVOU       roundConstants<>+0(SB), X0
+	PADDD       X7, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       16(CX), X8
+	PSHUFB      X1, X8
+	MOVOU       roundConstants<>+16(SB), X0
+	PADDD       X8, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       208(CX), X9
+	PSHUFB      X1, X9
+	MOVOU       roundConstants<>+16(SB), X0
+	PADDD       X9, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       32(CX), X10
+	PSHUFB      X1, X10
+	MOVOU       roundConstants<>+32(SB), X0
+	PADDD       X10, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       224(CX), X11
+	PSHUFB      X1, X11
+	MOVOU       roundConstants<>+32(SB), X0
+	PADDD       X11, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       48(CX), X12
+	PSHUFB      X1, X12
+	MOVOU       roundConstants<>+48(SB), X0
+	PADDD       X12, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       240(CX), X13
+	PSHUFB      X1, X13
+	MOVOU       roundConstants<>+48(SB), X0
+	PADDD       X13, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X12, X0
+	PALIGNR     $0x04, X10, X0
+	SHA256MSG1  X8, X6
+	PADDD       X0, X6
+	SHA256MSG2  X12, X6
+	MOVOU       roundConstants<>+64(SB), X0
+	PADDD       X6, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X13, X0
+	PALIGNR     $0x04, X11, X0
+	SHA256MSG1  X9, X7
+	PADDD       X0, X7
+	SHA256MSG2  X13, X7
+	MOVOU       roundConstants<>+64(SB), X0
+	PADDD       X7, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X6, X0
+	PALIGNR     $0x04, X12, X0
+	SHA256MSG1  X10, X8
+	PADDD       X0, X8
+	SHA256MSG2  X6, X8
+	MOVOU       roundConstants<>+80(SB), X0
+	PADDD       X8, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X7, X0
+	PALIGNR     $0x04, X13, X0
+	SHA256MSG1  X11, X9
+	PADDD       X0, X9
+	SHA256MSG2  X7, X9
+	MOVOU       roundConstants<>+80(SB), X0
+	PADDD       X9, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X8, X0
+	PALIGNR     $0x04, X6, X0
+	SHA256MSG1  X12, X10
+	PADDD       X0, X10
+	SHA256MSG2  X8, X10
+	MOVOU       roundConstants<>+96(SB), X0
+	PADDD       X10, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X9, X0
+	PALIGNR     $0x04, X7, X0
+	SHA256MSG1  X13, X11
+	PADDD       X0, X11
+	SHA256MSG2  X9, X11
+	MOVOU       roundConstants<>+96(SB), X0
+	PADDD       X11, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X10, X0
+	PALIGNR     $0x04, X8, X0
+	SHA256MSG1  X6, X12
+	PADDD       X0, X12
+	SHA256MSG2  X10, X12
+	MOVOU       roundConstants<>+112(SB), X0
+	PADDD       X12, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X11, X0
+	PALIGNR     $0x04, X9, X0
+	SHA256MSG1  X7, X13
+	PADDD       X0, X13
+	SHA256MSG2  X11, X13
+	MOVOU       roundConstants<>+112(SB), X0
+	PADDD       X13, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X12, X0
+	PALIGNR     $0x04, X10, X0
+	SHA256MSG1  X8, X6
+	PADDD       X0, X6
+	SHA256MSG2  X12, X6
+	MOVOU       roundConstants<>+128(SB), X0
+	PADDD       X6, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X13, X0
+	PALIGNR     $0x04, X11, X0
+	SHA256MSG1  X9, X7
+	PADDD       X0, X7
+	SHA256MSG2  X13, X7
+	MOVOU       roundConstants<>+128(SB), X0
+	PADDD       X7, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X6, X0
+	PALIGNR     $0x04, X12, X0
+	SHA256MSG1  X10, X8
+	PADDD       X0, X8
+	SHA256MSG2  X6, X8
+	MOVOU       roundConstants<>+144(SB), X0
+	PADDD       X8, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X7, X0
+	PALIGNR     $0x04, X13, X0
+	SHA256MSG1  X11, X9
+	PADDD       X0, X9
+	SHA256MSG2  X7, X9
+	MOVOU       roundConstants<>+144(SB), X0
+	PADDD       X9, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X8, X0
+	PALIGNR     $0x04, X6, X0
+	SHA256MSG1  X12, X10
+	PADDD       X0, X10
+	SHA256MSG2  X8, X10
+	MOVOU       roundConstants<>+160(SB), X0
+	PADDD       X10, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X9, X0
+	PALIGNR     $0x04, X7, X0
+	SHA256MSG1  X13, X11
+	PADDD       X0, X11
+	SHA256MSG2  X9, X11
+	MOVOU       roundConstants<>+160(SB), X0
+	PADDD       X11, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X10, X0
+	PALIGNR     $0x04, X8, X0
+	SHA256MSG1  X6, X12
+	PADDD       X0, X12
+	SHA256MSG2  X10, X12
+	MOVOU       roundConstants<>+176(SB), X0
+	PADDD       X12, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X11, X0
+	PALIGNR     $0x04, X9, X0
+	SHA256MSG1  X7, X13
+	PADDD       X0, X13
+	SHA256MSG2  X11, X13
+	MOVOU       roundConstants<>+176(SB), X0
+	PADDD       X13, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X12, X0
+	PALIGNR     $0x04, X10, X0
+	SHA256MSG1  X8, X6
+	PADDD       X0, X6
+	SHA256MSG2  X12, X6
+	MOVOU       roundConstants<>+192(SB), X0
+	PADDD       X6, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X13, X0
+	PALIGNR     $0x04, X11, X0
+	SHA256MSG1  X9, X7
+	PADDD       X0, X7
+	SHA256MSG2  X13, X7
+	MOVOU       roundConstants<>+192(SB), X0
+	PADDD       X7, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X6, X0
+	PALIGNR     $0x04, X12, X0
+	SHA256MSG1  X10, X8
+	PADDD       X0, X8
+	SHA256MSG2  X6, X8
+	MOVOU       roundConstants<>+208(SB), X0
+	PADDD       X8, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X7, X0
+	PALIGNR     $0x04, X13, X0
+	SHA256MSG1  X11, X9
+	PADDD       X0, X9
+	SHA256MSG2  X7, X9
+	MOVOU       roundConstants<>+208(SB), X0
+	PADDD       X9, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X8, X0
+	PALIGNR     $0x04, X6, X0
+	SHA256MSG1  X12, X10
+	PADDD       X0, X10
+	SHA256MSG2  X8, X10
+	MOVOU       roundConstants<>+224(SB), X0
+	PADDD       X10, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X9, X0
+	PALIGNR     $0x04, X7, X0
+	SHA256MSG1  X13, X11
+	PADDD       X0, X11
+	SHA256MSG2  X9, X11
+	MOVOU       roundConstants<>+224(SB), X0
+	PADDD       X11, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       X10, X0
+	PALIGNR     $0x04, X8, X0
+	SHA256MSG1  X6, X12
+	PADDD       X0, X12
+	SHA256MSG2  X10, X12
+	MOVOU       roundConstants<>+240(SB), X0
+	PADDD       X12, X0
+	SHA256RNDS2 X0, X3, X2
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X2, X3
+	MOVOU       X11, X0
+	PALIGNR     $0x04, X9, X0
+	SHA256MSG1  X7, X13
+	PADDD       X0, X13
+	SHA256MSG2  X11, X13
+	MOVOU       roundConstants<>+240(SB), X0
+	PADDD       X13, X0
+	SHA256RNDS2 X0, X5, X4
+	PSHUFD      $0x0e, X0, X0
+	SHA256RNDS2 X0, X4, X5
+	MOVOU       (AX), X0
+	PADDD       X0, X3
+	MOVOU       16(AX), X0
+	PADDD       X0, X2
+	MOVOU       32(AX), X0
+	PADDD       X0, X5
+	MOVOU       48(AX), X0
+	PADDD       X0, X4
+	ADDQ        $0x40, CX
+	DECQ        DX
+	JNZ         nextBlock
+	PSHUFD      $0xb1, X3, X3
+	PSHUFD      $0xb1, X2, X2
+	MOVOU       X3, X0
+	PUNPCKLQDQ  X2, X0
+	PUNPCKHQDQ  X2, X3
+	PSHUFB      X1, X3
+	MOVOU       X3, (AX)
+	PSHUFB      X1, X0
+	MOVOU       X0, 16(AX)
+	PSHUFD      $0xb1, X5, X5
+	PSHUFD      $0xb1, X4, X4
+	MOVOU       X5, X0
+	PUNPCKLQDQ  X4, X0
+	PUNPCKHQDQ  X4, X5
+	PSHUFB      X1, X5
+	MOVOU       X5, 32(AX)
+	PSHUFB      X1, X0
+	MOVOU       X0, 48(AX)
+	RET

@@ -1,5 +1,6 @@
 // Package shabatch computes the SHA-256 digests of many short messages of one
-// size. With AVX-512 it hashes 16 at once; otherwise it uses crypto/sha256.
+// size. With AVX-512 it hashes 16 at once, and with the SHA extensions of x86 2 at once; otherwise it uses
+// crypto/sha256.
 package shabatch
 
 import (
@@ -14,8 +15,8 @@ import (
 
 const (
 	laneCount = 16
-	// minLaneCount is the number of messages from which the kernel is faster than crypto/sha256.
-	minLaneCount = 4
+	// minLaneCount is the number of messages from which hashLanes is faster than hashPair.
+	minLaneCount = 8
 	// paddingSize is the smallest padding: the byte 0x80 and the 64-bit length.
 	paddingSize = 1 + 8
 	// MaxMessageSize is the longest message that fits in three blocks.
@@ -34,30 +35,40 @@ var lanesPool = sync.Pool{New: func() any { return new(lanes) }}
 func HashMessages(digests []chain.Hash, size int, fillMessage func(index int, message []byte)) {
 	scratch := lanesPool.Get().(*lanes)
 	defer lanesPool.Put(scratch)
-	first := 0
-	if hasKernel && len(digests) >= minLaneCount {
-		blockCount := scratch.padMessages(size)
-		for ; len(digests)-first >= minLaneCount; first += laneCount {
-			group := digests[first:min(first+laneCount, len(digests))]
-			for lane := range group {
-				fillMessage(first+lane, scratch.messages[lane][:size:size])
-			}
-			hashLanes(&scratch.digests, &scratch.messages, blockCount)
-			for lane := range group {
-				group[lane] = scratch.digests[lane]
-			}
+	blockCount := scratch.padMessages(min(len(digests), laneCount), size)
+	for first := 0; first < len(digests); first += laneCount {
+		group := digests[first:min(first+laneCount, len(digests))]
+		for lane := range group {
+			fillMessage(first+lane, scratch.messages[lane][:size:size])
 		}
-	}
-	for message := scratch.messages[0][:size:size]; first < len(digests); first++ {
-		fillMessage(first, message)
-		digests[first] = sha256.Sum256(message)
+		scratch.hashGroup(len(group), size, blockCount)
+		for lane := range group {
+			digest := scratch.digests[lane]
+			group[lane] = digest
+		}
 	}
 }
 
-// padMessages writes the padding for messages of size bytes to every lane.
-func (l *lanes) padMessages(size int) (blockCount int) {
+// hashGroup sets the digests of at least the first count lanes.
+func (l *lanes) hashGroup(count, size, blockCount int) {
+	switch {
+	case hasLanesKernel && count >= minLaneCount:
+		hashLanes(&l.digests, &l.messages, blockCount)
+	case hasPairKernel:
+		for lane := 0; lane < count; lane += 2 {
+			hashPair((*[2][sha256.Size]byte)(l.digests[lane:]), (*[2][3 * sha256.BlockSize]byte)(l.messages[lane:]), blockCount)
+		}
+	default:
+		for lane := range count {
+			l.digests[lane] = sha256.Sum256(l.messages[lane][:size])
+		}
+	}
+}
+
+// padMessages writes the padding for messages of size bytes to the first count lanes.
+func (l *lanes) padMessages(count, size int) (blockCount int) {
 	blockCount = (size + paddingSize + sha256.BlockSize - 1) / sha256.BlockSize
-	for lane := range l.messages {
+	for lane := range count {
 		padding := l.messages[lane][size : blockCount*sha256.BlockSize]
 		clear(padding)
 		padding[0] = 0x80

@@ -1,4 +1,4 @@
-// Command generator writes the AVX-512 SHA-256 kernel of package shabatch.
+// Command generator writes the SHA-256 kernels of package shabatch.
 package main
 
 import (
@@ -108,6 +108,12 @@ func main() {
 	build.ConstraintExpr("!purego")
 	initialState, roundConstants := declareRootTable("initialState", 2, 8), declareRootTable("roundConstants", 3, 64)
 	byteSwap := declareVector("byteSwap", func(index int) int { return 0x00010203 + 0x04040404*(index%4) })
+	emitHashLanes(initialState, roundConstants, byteSwap)
+	emitHashPair(initialState, roundConstants, byteSwap)
+	build.Generate()
+}
+
+func emitHashLanes(initialState, roundConstants, byteSwap operand.Mem) {
 	lowIndexes := declareVector("lowIndexes", func(index int) int { return index/2 + 16*(index%2) })
 	highIndexes := declareVector("highIndexes", func(index int) int { return 8 + index/2 + 16*(index%2) })
 
@@ -145,5 +151,4 @@ func main() {
 	}
 	build.VZEROUPPER()
 	build.RET()
-	build.Generate()
 }
