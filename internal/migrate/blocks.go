@@ -18,8 +18,9 @@ import (
 // Two kinds of segment are exempt up to their first damage, because no repair can have written them:
 //
 //  1. Every segment of a home on which only the first release has run.
-//  2. An active segment with two blocks or more. A repair writes only sealed segments. A replay can copy a block
-//     from those, but only to the start of an active segment, and only a final block gets a successor there.
+//  2. An active segment with a certified block. A repair writes only sealed segments. A replay can copy a block from
+//     those, but only to the start of an active segment. A successor does not prove it: the block can be a final,
+//     void one, whose forged commit has made the replay omit the signature check.
 //
 // Each step leaves the evidence for these cases unchanged until the last one, so a repetition decides the same.
 const (
@@ -110,11 +111,11 @@ func (h *Home) convertSegments(files *blockstore.Files, segments []blockstore.Se
 	for _, next := range segments {
 		isAuthentic := isFirstRelease
 		if !isAuthentic && next.IsActive && !next.IsInRepair {
-			blockCount, err := files.CountLeadingBlocks(next)
+			hasCertifiedBlock, err := files.HasCertifiedBlock(next)
 			if err != nil {
 				return err
 			}
-			isAuthentic = blockCount >= 2
+			isAuthentic = hasCertifiedBlock
 		}
 		if !isAuthentic {
 			doubtful, doubtfulHeight = append(doubtful, next), max(doubtfulHeight, next.First, next.Last)

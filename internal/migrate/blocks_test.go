@@ -53,15 +53,19 @@ func TestOnlyProvenBlocksAreServedAfterAnInterruptionAtAnyStep(t *testing.T) {
 			blockFiles{formatSealedName(1, 4): f.encodeBlocks(1, 4), formatActiveName(5): f.encodeBlocks(5, 5)},
 			map[int]string{0: "none", 9: "none"},
 		},
-		"successor in the active segment": {
-			blockFiles{formatSealedName(1, 4): f.encodeBlocks(1, 4), formatActiveName(5): f.encodeBlocks(5, 6)},
+		"successor of a certified block in the active segment": {
+			blockFiles{formatSealedName(1, 4): f.encodeBlocks(1, 4), formatActiveName(5): f.encodeBlocks(5, 6), "certificate": f.encodeCertificate(5)},
 			map[int]string{0: "1 to 6", 2: "1 to 6", 9: "1 to 6"},
 		},
-		"torn active segment that has forged frames": {
-			blockFiles{formatActiveName(1): slices.Concat(f.encodeBlocks(1, 4), make([]byte, 30), encode(f.forged...))},
+		"successor of an unsigned block in the active segment": {
+			blockFiles{formatSealedName(1, 4): f.encodeCertifiedBlocks(1, 4), formatActiveName(5): encode(f.unsigned...), "certificate": f.encodeCertificate(5)},
 			map[int]string{0: "1 to 4", 9: "1 to 4"},
 		},
-		"active segment after a gap": {blockFiles{formatActiveName(3): f.encodeBlocks(3, 6)}, map[int]string{0: "none", 9: "3 to 6"}},
+		"torn active segment that has forged frames": {
+			blockFiles{formatActiveName(1): slices.Concat(f.encodeWithTail(), make([]byte, 30), encode(f.forged...))},
+			map[int]string{0: "1 to 4", 9: "1 to 4"},
+		},
+		"active segment after a gap": {blockFiles{formatActiveName(3): slices.Concat(f.encodeCertifiedBlocks(3, 4), f.encodeBlocks(5, 6))}, map[int]string{0: "none", 9: "3 to 6"}},
 		"real blocks before a gap":   {blockFiles{formatSealedName(1, 6): f.encodeWithTail(f.Records[5:7]...)}, map[int]string{0: "1 to 3", 9: "1 to 3"}},
 		"forged blocks before a gap": {
 			blockFiles{formatSealedName(1, 6): f.encodeWithTail(f.forged...), formatSealedName(10, 10): f.encodeCertifiedBlocks(10, 10)},

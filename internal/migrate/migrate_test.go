@@ -43,7 +43,7 @@ func FuzzParseVersion(f *testing.F) {
 func TestLowerCapFreesAFullDiskForTheMigrationDespiteCrashes(t *testing.T) {
 	const smallDiskCap = 64 << 10
 	f := testFrames{Chain: blockstoretest.NewChain(t, 4, 100, 1000)}
-	oneFile := blockFiles{formatActiveName(1): f.encodeBlocks(1, 100)}
+	oneFile := blockFiles{formatActiveName(1): f.encodeBlocks(1, 100), "certificate": f.encodeCertificate(98)}
 	for name, test := range map[string]struct {
 		files     blockFiles
 		stateName string
@@ -52,7 +52,7 @@ func TestLowerCapFreesAFullDiskForTheMigrationDespiteCrashes(t *testing.T) {
 	}{
 		"ledger of the first release":  {oneFile, "state-00000000000000000090", smallDiskCap, "91 to 100"},
 		"ledger of the second release": {oneFile, "head-00000000000000000090", smallDiskCap, "91 to 100"},
-		"sealed segment":               {blockFiles{formatSealedName(1, 88): f.encodeBlocks(1, 88), formatActiveName(89): f.encodeBlocks(89, 100)}, "head-90", smallDiskCap, "89 to 100"},
+		"sealed segment":               {blockFiles{formatSealedName(1, 88): f.encodeBlocks(1, 88), formatActiveName(89): f.encodeCertifiedBlocks(89, 100)}, "head-90", smallDiskCap, "89 to 100"},
 		"below the cap":                {oneFile, "head-90", 1 << 30, "1 to 100"},
 		"no stored state":              {oneFile, "addresses", smallDiskCap, "1 to 100"},
 	} {

@@ -11,8 +11,10 @@ Five known issues remained: a forged block that the third release had served sta
 | A second verifier that rewrites each proven block. | It repeats the hash chain, certificate and outcome checks that the store has for `import`. |
 | Rename every doubtful segment to an unproven file, and let the store's merge take back what is proven. | Chosen. The step is a rename, so it is restartable and needs no space, and one piece of code decides what is proven. |
 
-**Exemptions.** With certificates as the only proof, an observer of c0ae835 would lose up to an era of reported blocks until a peer returns, and a halted network could not export its last blocks. So two kinds of segment are converted directly, because no repair can have written them: those of a home on which only c0ae835 has run, and an active segment with two blocks or more.
-The old verifier also checked the signatures in such an active segment. That needs the ledger, and it guarded against files that no release writes: a replay moves a forged block only to the start of an active segment, where it gets no successor. Three tests built such files by hand; their forged block now starts the segment.
+**Exemptions.** With certificates as the only proof, an observer of c0ae835 would lose up to an era of reported blocks until a peer returns, and a halted network could not export its last blocks. So two kinds of segment are converted directly, because no repair can have written them: those of a home on which only c0ae835 has run, and an active segment with a certified block.
+The old verifier checked the signatures in an active segment instead, which needs the ledger. A replay moves a forged block only to the start of an active segment, so a certified commit in it proves the whole segment.
+The first rule was "two blocks or more", on the guess that a forged block gets no successor. A run of the code of 2a448cc refuted it: a payload can embed the previous, void block with a commit that claims outcomes. The replay then executes its unsigned transfers, and the real successor extends it, since it names only the block's id.
+For the same reason a successor is a weaker proof of a ledger than a certificate. A node with such a ledger halts at the next certificate.
 
 **The ledger.** It may have executed a forged block, so its commit must prove nothing. Rebuilding it was rejected, since a sole validator that has pruned its blocks cannot. The migration writes the highest doubtful height to `unproven-state` instead, and the store trusts a ledger at or below it only with a certificate or a successor.
 The blocks up to that ledger are no gap meanwhile. Otherwise the node would fetch them by the forged commit's hash and penalize honest peers.

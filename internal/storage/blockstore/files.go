@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
@@ -96,10 +97,25 @@ func (f *Files) readLeadingFrames(source SegmentFile) (content []byte, frames []
 	return content, frames, blockCount, nil
 }
 
-// CountLeadingBlocks returns the number of blocks that AddMarkers keeps in source.
-func (f *Files) CountLeadingBlocks(source SegmentFile) (int, error) {
-	_, _, blockCount, err := f.readLeadingFrames(source)
-	return blockCount, err
+// HasCertifiedBlock reports whether the commit of a block that AddMarkers keeps in source
+// is that of a certificate in source, in the certificate file or in the checkpoint.
+func (f *Files) HasCertifiedBlock(source SegmentFile) (bool, error) {
+	_, frames, _, err := f.readLeadingFrames(source)
+	_, certificate, certificateErr := f.store.readSingleFrame(certificateFileName)
+	_, checkpoint, checkpointErr := f.store.readSingleFrame(checkpointFileName)
+	isCertified := map[chain.Commit]bool{chain.ReadCommit(codec.NewReader(certificate)): true}
+	if reader := codec.NewReader(checkpoint); checkpoint != nil {
+		if decoded := chain.ReadCheckpoint(reader, f.store.config.Network); reader.Finish() == nil {
+			isCertified[decoded.Certificate.Commit] = true
+		}
+	}
+	for _, next := range frames {
+		if next.certificate != nil {
+			isCertified[next.certificate.Commit] = true
+		}
+	}
+	hasCertifiedBlock := slices.ContainsFunc(frames, func(next decodedFrame) bool { return next.record != nil && isCertified[next.record.Commit] })
+	return hasCertifiedBlock, errors.Join(err, certificateErr, checkpointErr)
 }
 
 // AddMarkers rewrites source with its frames before any damage, which become authentic.
