@@ -149,6 +149,7 @@ func runArchivePowerLoss(c *Cluster) {
 		archive.recordFailure("certified-transfers-unavailable: %d of %d transfers, at the heights %v, give %q; final_height is %d", len(heights), len(results), heights, message,
 			archive.callMethod("ReadBlocks", Request{Range: &BlockRange{ToHeight: 1}}).Response.FinalHeight)
 	}
+	c.requireRepair()
 }
 
 // runRetractionInCatchUp cuts a validator off as soon as it reports a transfer final. No process restarts.

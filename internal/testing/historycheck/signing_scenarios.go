@@ -14,6 +14,12 @@ func (c *Cluster) hideUnits(topology Topology) (holder, signer *Node) {
 	topology.HasProxies = true
 	c.startNetwork(topology)
 	holder, signer = c.nodes[2], c.nodes[3]
+	// Without credits, the signer's next lease request does not end the era before the units are revealed.
+	for range 3 {
+		killNodes(signer)
+		startNodes(signer)
+		c.waitUntilReady(30*time.Second, signer)
+	}
 	for count := len(c.validators); c.isQuorum(excludeNodes(c.validators[:count], holder, signer)); count-- {
 		killNodes(c.validators[count-1])
 	}
@@ -30,10 +36,13 @@ func (c *Cluster) hideUnits(topology Topology) (holder, signer *Node) {
 	return holder, signer
 }
 
-// revealUnits runs signer for longer than a stall takes to be reported, and then resumes holder.
+func (n *Node) isVoting() bool { return n.callMethod("GetStatus", Request{}).Response.IsVoting }
+
+// revealUnits resumes holder once signer votes, or has run for longer than a stall takes to be reported.
 func (c *Cluster) revealUnits(holder, signer *Node) {
 	startNodes(signer)
-	time.Sleep(10 * time.Second)
+	waitUntil(10*time.Second, signer.isVoting)
+	time.Sleep(200 * time.Millisecond)
 	c.logStatuses()
 	resumeNodes(holder)
 }
@@ -80,7 +89,7 @@ func (c *Cluster) requireRepair() {
 // requireStall lets the nodes run, and requires that none of copies signs.
 func (c *Cluster) requireStall(copies ...*Node) {
 	for _, node := range filterNodes(copies, func(node *Node) bool {
-		return waitUntil(8*time.Second, func() bool { return node.callMethod("GetStatus", Request{}).Response.IsVoting })
+		return waitUntil(8*time.Second, node.isVoting)
 	}) {
 		node.recordFailure("copy-signs: it votes in a stall without an operator's command")
 	}
