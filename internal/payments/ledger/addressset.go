@@ -56,6 +56,12 @@ func (c *addressSetCache) findNearest(accountCount AccountIndex) (_ *cachedAddre
 	return c.sets[accountCount], nearest
 }
 
+// countMissing returns the number of addresses that getSet would read for accountCount accounts.
+func (c *addressSetCache) countMissing(accountCount AccountIndex) int {
+	_, nearest := c.findNearest(accountCount)
+	return int(uint32(accountCount) - accountproof.CountReusedAddresses(nearest, uint32(accountCount)))
+}
+
 // getSet returns the set of the addresses of g. It reads only those that no cached set has.
 func (c *addressSetCache) getSet(g geometry, readChunk chunkFiller) (*accountproof.AddressSet, error) {
 	entry, _ := c.findNearest(g.accountCount)

@@ -179,6 +179,9 @@ func (l *Ledger) runFlush(f *flush) error {
 	f.pacer.totalCost = update.cost + getLevelBytes(f.recent) + f.manifest.replaySize
 	f.manifest.chunkHashes = update.next.chunkHashes
 	isSnapshot, content := l.store.catalog.isSnapshotHeight(f.getHeight()), io.NewSectionReader(f.replaySet, 0, int64(f.manifest.replaySize))
+	if isSnapshot {
+		f.pacer.totalCost += l.getAddressSetCost(f.manifest)
+	}
 	replaySet, replayHashes, err := l.store.writeAttachment(replayFilePrefix, content, f.manifest.replaySize, isSnapshot, f.pacer)
 	if err != nil {
 		return err

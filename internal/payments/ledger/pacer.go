@@ -84,9 +84,9 @@ func waitForSignal[T any](p *pacer, signal <-chan T) {
 }
 
 // paceChunks returns a filler that waits for the budget of each chunk before it calls fillChunk.
-func (p *pacer) paceChunks(fillChunk chunkFiller) chunkFiller {
+func (p *pacer) paceChunks(fillChunk chunkFiller, costPerByte int) chunkFiller {
 	return func(chunk []byte, location chunkRange) error {
-		if err := p.waitForBudget(len(chunk)); err != nil {
+		if err := p.waitForBudget(len(chunk) * costPerByte); err != nil {
 			return err
 		}
 		return fillChunk(chunk, location)

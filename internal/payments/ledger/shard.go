@@ -146,7 +146,7 @@ func (s *store) planShardUpdates(previous *layout, next geometry, changes *recor
 // updateShard carries out update and returns the shard of the state with the geometry next.
 func (s *store) updateShard(view mergedView, next geometry, update shardUpdate, pacer *pacer) (shard, error) {
 	if update.rewritesBase {
-		base, err := s.writeBase(next, update.shardIndex, pacer.paceChunks(view.readChunk))
+		base, err := s.writeBase(next, update.shardIndex, pacer.paceChunks(view.readChunk, 1))
 		return shard{base: base}, err
 	}
 	entries := make([]byte, 0, update.changeCount*(statefile.KeySize+recordSize))

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -173,29 +172,40 @@ func (g geometry) hashStaleChunks(hashes []chain.Hash, readChunk chunkFiller) er
 	return nil
 }
 
-// hashSnapshot completes the manifest of f, which is at a snapshot height.
-func (l *Ledger) hashSnapshot(f *flush, update *layoutUpdate) (err error) {
-	m := f.manifest
-	if m.commit.IsExtended {
-		if m.addressSetRoot, err = l.computeAddressSetRoot(f, update.view.readChunk); err != nil {
-			return err
-		}
+// addressSetCost is the pacer's cost of adding one byte of an address to an address set.
+const addressSetCost = 8
+
+// getAddressSetCost returns the pacer's cost of the address set of the snapshot m.
+func (l *Ledger) getAddressSetCost(m *manifest) int {
+	if _, found := l.findAddressSetRoot(m.accountCount); found {
+		return 0
 	}
-	return m.hashStaleChunks(update.next.chunkHashes, f.pacer.paceChunks(update.view.readChunk))
+	return l.addressSets.countMissing(m.accountCount) * addressSize * addressSetCost
 }
 
-// computeAddressSetRoot is not paced, because it rarely reads more than the new addresses.
-func (l *Ledger) computeAddressSetRoot(f *flush, readChunk chunkFiller) (chain.Hash, error) {
+func (l *Ledger) findAddressSetRoot(accountCount AccountIndex) (_ chain.Hash, found bool) {
 	for _, state := range l.store.catalog.listStates() {
-		if stored := state.manifest; stored.accountCount == f.manifest.accountCount && stored.addressSetRoot != (chain.Hash{}) {
-			return stored.addressSetRoot, nil
+		if stored := state.manifest; stored.accountCount == accountCount && stored.addressSetRoot != (chain.Hash{}) {
+			return stored.addressSetRoot, true
 		}
 	}
-	set, err := l.addressSets.getSet(f.manifest.geometry, func(chunk []byte, location chunkRange) error {
-		return cmp.Or(l.flushContext.Err(), readChunk(chunk, location))
-	})
-	if err != nil {
-		return chain.Hash{}, err
+	return chain.Hash{}, false
+}
+
+// hashSnapshot completes the manifest of f, which is at a snapshot height. Before rules version 2 it only
+// caches the address set, so that the activation does not stop all validators to compute it.
+func (l *Ledger) hashSnapshot(f *flush, update *layoutUpdate) error {
+	m := f.manifest
+	if err := m.hashStaleChunks(update.next.chunkHashes, f.pacer.paceChunks(update.view.readChunk, 1)); err != nil {
+		return err
 	}
-	return set.ComputeRoot(), nil
+	var found bool
+	if m.addressSetRoot, found = l.findAddressSetRoot(m.accountCount); found {
+		return nil
+	}
+	set, err := l.addressSets.getSet(m.geometry, f.pacer.paceChunks(update.view.readChunk, addressSetCost))
+	if err == nil && m.commit.IsExtended {
+		m.addressSetRoot = set.ComputeRoot()
+	}
+	return err
 }

@@ -53,10 +53,18 @@ type AddressSet struct {
 // It starts as a copy of earlier, which may be nil, if that has the right buckets.
 func NewAddressSet(earlier *AddressSet, accountCount uint32) *AddressSet {
 	keyShift := getKeyShift(accountCount)
-	if earlier != nil && earlier.keyShift == keyShift && earlier.accountCount <= accountCount {
+	if CountReusedAddresses(earlier, accountCount) > 0 {
 		return &AddressSet{accountCount: earlier.accountCount, keyShift: keyShift, heads: slices.Clone(earlier.heads)}
 	}
 	return &AddressSet{keyShift: keyShift, heads: make([]chain.Hash, 1<<(maxBucketBits-keyShift))}
+}
+
+// CountReusedAddresses returns the number of addresses with which NewAddressSet(earlier, accountCount) starts.
+func CountReusedAddresses(earlier *AddressSet, accountCount uint32) uint32 {
+	if earlier == nil || earlier.keyShift != getKeyShift(accountCount) || earlier.accountCount > accountCount {
+		return 0
+	}
+	return earlier.accountCount
 }
 
 // GetAccountCount returns the number of addresses in s.
