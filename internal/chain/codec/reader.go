@@ -90,9 +90,10 @@ func (r *Reader) ReadUint32() uint32 {
 
 // ReadUint64 reads a big-endian 64-bit integer.
 func (r *Reader) ReadUint64() uint64 {
-	var field [8]byte
-	r.ReadInto(field[:])
-	return binary.BigEndian.Uint64(field[:])
+	if field := r.ReadBytes(8); field != nil {
+		return binary.BigEndian.Uint64(field)
+	}
+	return 0
 }
 
 // ReadUvarint reads a minimally encoded variable-width integer of at most limit.

@@ -21,7 +21,7 @@ type PayloadBuilder struct {
 // NewPayloadBuilder returns a builder for a payload of at most maxBytes and at
 // most Parameters.MaxPayloadBytes. It reserves memory for expectedCount transfers.
 func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder {
-	const typicalEntrySize = 88
+	const typicalEntrySize = 100
 	maxBytes = max(0, min(maxBytes, int(l.config.Network.Parameters.MaxPayloadBytes)))
 	expectedCount = min(expectedCount, maxBytes/minEntrySize)
 	encoded := make([]byte, payloadHeaderSize, payloadHeaderSize+expectedCount*typicalEntrySize+MaxEntrySize)

@@ -169,9 +169,10 @@ func (v *blockView) loadRecords(indexes []AccountIndex) {
 	}
 	var reads recordReads
 	for position := first; position < len(changes.indexes); position++ {
-		index, found := changes.indexes[position], false
-		if changes.records[position], found = v.findAncestorRecord(index); !found {
-			reads.addRead(index, position)
+		if changed, found := v.findAncestorRecord(changes.indexes[position]); found {
+			changes.records[position] = changed
+		} else {
+			reads.addRead(changes.indexes[position], position)
 		}
 	}
 	if err := v.ledger.table.readRecords(changes.records, &reads); err != nil {

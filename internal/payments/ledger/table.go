@@ -122,9 +122,10 @@ func (t *accountTable) readRecords(records []record, reads *recordReads) (err er
 		overlay.records.prefetchSlots(indexes)
 		reads.count = 0
 		for number, index := range indexes {
-			position, found := int(reads.positions[number]), false
-			if records[position], found = overlay.records.getRecord(index); !found {
-				reads.addRead(index, position)
+			if changed, found := overlay.records.getRecord(index); found {
+				records[reads.positions[number]] = changed
+			} else {
+				reads.addRead(index, int(reads.positions[number]))
 			}
 		}
 	}

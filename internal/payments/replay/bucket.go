@@ -151,21 +151,23 @@ func (b *bucket) insertIDs(ids, buffer []chain.Hash) []chain.Hash {
 		b.divideIDs(0, 0, ids)
 		return buffer
 	}
-	for count := 0; len(ids) > 0; ids = ids[count:] {
+	for len(ids) > 0 {
 		pageIndex := b.findPage(&ids[0])
 		p := &b.pages[pageIndex]
-		if count = b.countBelowPage(ids, pageIndex+1); len(p.ids)+count <= pageCapacity {
+		if count := b.countBelowPage(ids, pageIndex+1); len(p.ids)+count <= pageCapacity {
 			p.makeWritable()
 			p.setIDs(mergeIDs(p.ids, ids[:count]))
+			ids = ids[count:]
 			continue
 		}
 		end := min(pageIndex+windowSize, len(b.pages))
 		start := max(0, end-windowSize)
-		buffer, count = buffer[:0], b.countBelowPage(ids, end)
+		buffer = buffer[:0]
 		for index := start; index < end; index++ {
 			buffer = append(buffer, b.pages[index].ids...)
 		}
-		buffer = mergeIDs(buffer, ids[:count])
+		count := b.countBelowPage(ids, end)
+		buffer, ids = mergeIDs(buffer, ids[:count]), ids[count:]
 		b.divideIDs(start, end, buffer)
 	}
 	return buffer

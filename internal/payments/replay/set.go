@@ -83,14 +83,15 @@ func (s *Set) findKeys(isFound []bool, keys []transfer.Key) {
 	defer runtime.KeepAlive(s)
 	var starts [searchBatchSize]searchStart
 	clear(isFound[:len(keys)])
-	for batch := range slices.Chunk(keys, searchBatchSize) {
+	for len(keys) > 0 {
+		batch := keys[:min(len(keys), searchBatchSize)]
 		s.startSearches(&starts, batch)
 		for position, start := range starts[:len(batch)] {
 			if start.page != nil {
 				_, isFound[position] = start.page.searchFrom(start.index, &batch[position].ID)
 			}
 		}
-		isFound = isFound[len(batch):]
+		keys, isFound = keys[len(batch):], isFound[len(batch):]
 	}
 }
 

@@ -131,10 +131,17 @@ func (t *Transfer) appendPayment(buffer []byte) []byte {
 var referencePadding [types.MaxReferenceSize]byte
 
 func (t *Transfer) appendSignedFields(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(t.appendPayment(buffer), t.PaymentID)
-	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, t.ExpiresAt), t.MaxFee)
-	buffer, _ = t.Reference.AppendText(append(buffer, byte(t.Reference.Len())))
-	return append(buffer, referencePadding[t.Reference.Len():]...)
+	buffer = slices.Grow(buffer, signedFieldsSize)[:len(buffer)+signedFieldsSize]
+	// Constant offsets and local copies compile to single moves. This runs for every transfer of every block.
+	fields, sender, recipient := (*[signedFieldsSize]byte)(buffer[len(buffer)-signedFieldsSize:]), t.Sender, t.Recipient
+	*(*chain.PublicKey)(fields[0:]), *(*chain.PublicKey)(fields[32:]) = sender, recipient
+	binary.BigEndian.PutUint64(fields[64:], t.Amount)
+	binary.BigEndian.PutUint64(fields[72:], t.PaymentID)
+	binary.BigEndian.PutUint64(fields[80:], t.ExpiresAt)
+	binary.BigEndian.PutUint64(fields[88:], t.MaxFee)
+	fields[96], *(*[types.MaxReferenceSize]byte)(fields[97:]) = byte(t.Reference.Len()), referencePadding
+	_, _ = t.Reference.AppendText(fields[97:97])
+	return buffer
 }
 
 // Read reads the output of Append. The reader fails unless the transfer is in range and has an expiry.
