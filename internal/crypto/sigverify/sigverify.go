@@ -43,11 +43,11 @@ func New(validatorKeys ...chain.PublicKey) chain.Verifier {
 }
 
 func newVectorVerifier(set simd.InstructionSet, validatorKeys ...chain.PublicKey) chain.Verifier {
-	verifyVector, portable := set.NewBatchFunction(validatorKeys...), NewPortable()
+	verifyVector := set.NewBatchFunction(validatorKeys...)
 	return &verifier{minPartSize: 256, verifyBatch: func(checks []chain.SignatureCheck) bool {
 		// One signature cannot fill the lanes, and the library is faster for a key without a table.
-		if len(checks) == 1 && !slices.Contains(validatorKeys, *checks[0].Key) || set == simd.AVX2 && len(checks) < 12 {
-			return portable.VerifyAll(checks)
+		if len(checks) == 1 && !slices.Contains(validatorKeys, *checks[0].Key) {
+			return verifySignature(checks[0])
 		}
 		return verifyVector(checks)
 	}}

@@ -5,259 +5,24 @@
 #include "textflag.h"
 
 // func squareBatchAVX2(out *uint64, a *uint64, count int, lanes int)
-// Requires: AVX, AVX2
-TEXT ·squareBatchAVX2(SB), $1568-32
-	LEAQ 1407(SP), AX
-	ANDQ $-64, AX
-	MOVQ AX, SI
-	LEAQ 63(SP), AX
-	ANDQ $-64, AX
-	MOVQ a+8(FP), CX
-	MOVQ AX, DX
-	MOVQ lanes+24(FP), BX
+// Requires: AVX, AVX2, FMA3
+TEXT ·squareBatchAVX2(SB), $0-32
+	MOVQ a+8(FP), AX
+	MOVQ out+0(FP), CX
+	MOVQ lanes+24(FP), DX
 
 loop1:
-	VMOVDQU (CX), Y0
-	VMOVDQU constant3ffffff<>+0(SB), Y1
-	VPAND   Y1, Y0, Y2
-	VPSRLQ  $0x1a, Y0, Y0
-	VMOVDQU 128(CX), Y3
-	VPAND   Y3, Y1, Y4
-	VPSRLQ  $0x1a, Y3, Y3
-	VMOVDQU 256(CX), Y5
-	VPAND   Y5, Y1, Y6
-	VPSRLQ  $0x1a, Y5, Y5
-	VMOVDQU 384(CX), Y7
-	VPAND   Y7, Y1, Y8
-	VPSRLQ  $0x1a, Y7, Y7
-	VMOVDQU 512(CX), Y9
-	VPAND   Y9, Y1, Y1
-	VPSRLQ  $0x1a, Y9, Y9
-	VMOVDQU Y2, (DX)
-	VMOVDQU Y0, 128(DX)
-	VMOVDQU Y4, 256(DX)
-	VMOVDQU Y3, 384(DX)
-	VMOVDQU Y6, 512(DX)
-	VMOVDQU Y5, 640(DX)
-	VMOVDQU Y8, 768(DX)
-	VMOVDQU Y7, 896(DX)
-	VMOVDQU Y1, 1024(DX)
-	VMOVDQU Y9, 1152(DX)
-	ADDQ    $0x20, CX
-	ADDQ    $0x20, DX
-	SUBQ    $0x04, BX
-	JGT     loop1
-	MOVQ    count+16(FP), CX
-
-loop2:
-	MOVQ AX, DX
-	MOVQ lanes+24(FP), BX
-
-loop3:
-	VMOVDQU  (DX), Y0
-	VPMULUDQ Y0, Y0, Y1
-	VPADDQ   Y0, Y0, Y0
-	VPMULUDQ 128(DX), Y0, Y2
-	VPMULUDQ 256(DX), Y0, Y3
-	VPMULUDQ 384(DX), Y0, Y4
-	VPMULUDQ 512(DX), Y0, Y5
-	VPMULUDQ 640(DX), Y0, Y6
-	VPMULUDQ 768(DX), Y0, Y7
-	VPMULUDQ 896(DX), Y0, Y8
-	VPMULUDQ 1024(DX), Y0, Y9
-	VPMULUDQ 1152(DX), Y0, Y0
-	VMOVDQU  128(DX), Y10
-	VPADDQ   Y10, Y10, Y11
-	VPMULUDQ Y11, Y10, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPMULUDQ 256(DX), Y11, Y10
-	VPADDQ   Y4, Y10, Y4
-	VMOVDQU  384(DX), Y10
-	VPADDQ   Y10, Y10, Y12
-	VPMULUDQ Y11, Y12, Y13
-	VPADDQ   Y5, Y13, Y5
-	VPMULUDQ 512(DX), Y11, Y13
-	VPADDQ   Y6, Y13, Y6
-	VMOVDQU  640(DX), Y13
-	VPADDQ   Y13, Y13, Y14
-	VPMULUDQ Y11, Y14, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ 768(DX), Y11, Y15
-	VPADDQ   Y8, Y15, Y8
-	VMOVDQU  896(DX), Y15
-	VMOVDQU  Y4, (SI)
-	VPADDQ   Y15, Y15, Y4
-	VMOVDQU  Y4, 32(SI)
-	VPMULUDQ Y11, Y4, Y4
-	VPADDQ   Y9, Y4, Y4
-	VPMULUDQ 1024(DX), Y11, Y9
-	VPADDQ   Y0, Y9, Y0
-	VMOVDQU  constant26<>+0(SB), Y9
-	VMOVDQU  Y3, 64(SI)
-	VPMULUDQ 1152(DX), Y9, Y3
-	VPMULUDQ Y11, Y3, Y11
-	VPADDQ   Y1, Y11, Y1
-	VMOVDQU  256(DX), Y11
-	VPMULUDQ Y11, Y11, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPADDQ   Y11, Y11, Y9
-	VMOVDQU  Y5, 96(SI)
-	VPMULUDQ Y9, Y10, Y5
-	VPADDQ   Y6, Y5, Y5
-	VPMULUDQ 512(DX), Y9, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPMULUDQ Y9, Y13, Y7
-	VPADDQ   Y8, Y7, Y7
-	VPMULUDQ 768(DX), Y9, Y8
-	VPADDQ   Y4, Y8, Y4
-	VPMULUDQ Y9, Y15, Y8
-	VPADDQ   Y0, Y8, Y0
-	VMOVDQU  constant13<>+0(SB), Y8
-	VMOVDQU  Y5, 128(SI)
-	VPMULUDQ 1024(DX), Y8, Y5
-	VPMULUDQ Y9, Y5, Y9
-	VPADDQ   Y1, Y9, Y1
-	VPMULUDQ Y11, Y3, Y9
-	VPADDQ   Y2, Y9, Y2
-	VPMULUDQ Y12, Y10, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPMULUDQ 512(DX), Y12, Y9
-	VPADDQ   Y7, Y9, Y7
-	VPMULUDQ Y12, Y14, Y9
-	VPADDQ   Y4, Y9, Y4
-	VPMULUDQ 768(DX), Y12, Y9
-	VPADDQ   Y0, Y9, Y0
-	VPMULUDQ constant26<>+0(SB), Y15, Y9
-	VPMULUDQ Y12, Y9, Y10
-	VPADDQ   Y1, Y10, Y1
-	VPMULUDQ Y12, Y5, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ Y12, Y3, Y10
-	VPADDQ   64(SI), Y10, Y10
-	VMOVDQU  512(DX), Y11
-	VPMULUDQ Y11, Y11, Y12
-	VPADDQ   Y4, Y12, Y4
-	VPADDQ   Y11, Y11, Y12
-	VMOVDQU  Y4, 64(SI)
-	VPMULUDQ Y12, Y13, Y4
-	VPADDQ   Y0, Y4, Y0
-	VPMULUDQ 768(DX), Y8, Y4
-	VPMULUDQ Y12, Y4, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ Y11, Y9, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ Y12, Y5, Y8
-	VPADDQ   Y10, Y8, Y8
-	VPMULUDQ Y11, Y3, Y10
-	VPADDQ   (SI), Y10, Y10
-	VPMULUDQ constant26<>+0(SB), Y13, Y11
-	VPMULUDQ Y13, Y11, Y11
-	VPADDQ   Y1, Y11, Y1
-	VPMULUDQ Y14, Y4, Y11
-	VPADDQ   Y2, Y11, Y2
-	VPMULUDQ Y14, Y9, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ Y14, Y5, Y11
-	VPADDQ   Y10, Y11, Y10
-	VPMULUDQ Y14, Y3, Y11
-	VPADDQ   96(SI), Y11, Y11
-	VMOVDQU  768(DX), Y12
-	VPMULUDQ Y12, Y4, Y4
-	VPADDQ   Y8, Y4, Y4
-	VPMULUDQ Y12, Y9, Y8
-	VPADDQ   Y10, Y8, Y8
-	VPADDQ   Y12, Y12, Y10
-	VPMULUDQ Y10, Y5, Y10
-	VPADDQ   Y11, Y10, Y10
-	VPMULUDQ Y12, Y3, Y11
-	VPADDQ   128(SI), Y11, Y11
-	VPMULUDQ Y15, Y9, Y9
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  32(SI), Y10
-	VPMULUDQ Y10, Y5, Y12
-	VPADDQ   Y11, Y12, Y11
-	VPMULUDQ Y10, Y3, Y10
-	VPADDQ   Y6, Y10, Y6
-	VMOVDQU  1024(DX), Y10
-	VPMULUDQ Y10, Y5, Y5
-	VPADDQ   Y6, Y5, Y5
-	VPMULUDQ Y10, Y3, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPMULUDQ 1152(DX), Y3, Y3
-	VPADDQ   64(SI), Y3, Y3
-	VPSRLQ   $0x1a, Y1, Y7
-	VPAND    constant3ffffff<>+0(SB), Y1, Y1
-	VPADDQ   Y2, Y7, Y2
-	VPSRLQ   $0x19, Y11, Y7
-	VMOVDQU  constant1ffffff<>+0(SB), Y10
-	VPAND    Y10, Y11, Y11
-	VPADDQ   Y5, Y7, Y5
-	VPSRLQ   $0x19, Y2, Y7
-	VPAND    Y2, Y10, Y2
-	VPADDQ   Y4, Y7, Y4
-	VPSRLQ   $0x1a, Y5, Y7
-	VMOVDQU  constant3ffffff<>+0(SB), Y12
-	VPAND    Y12, Y5, Y5
-	VPADDQ   Y6, Y7, Y6
-	VPSRLQ   $0x1a, Y4, Y7
-	VPAND    Y4, Y12, Y4
-	VPADDQ   Y8, Y7, Y7
-	VPSRLQ   $0x19, Y6, Y8
-	VPAND    Y6, Y10, Y6
-	VPADDQ   Y3, Y8, Y3
-	VPSRLQ   $0x19, Y7, Y8
-	VPAND    Y7, Y10, Y7
-	VPADDQ   Y9, Y8, Y8
-	VPSRLQ   $0x1a, Y3, Y9
-	VPAND    Y3, Y12, Y3
-	VPADDQ   Y0, Y9, Y0
-	VPSRLQ   $0x1a, Y8, Y9
-	VPAND    Y8, Y12, Y8
-	VPADDQ   Y11, Y9, Y9
-	VPSRLQ   $0x19, Y0, Y11
-	VPAND    Y0, Y10, Y0
-	VPMULUDQ constant13<>+0(SB), Y11, Y11
-	VPADDQ   Y1, Y11, Y1
-	VPSRLQ   $0x19, Y9, Y11
-	VPAND    Y9, Y10, Y9
-	VPADDQ   Y5, Y11, Y5
-	VPSRLQ   $0x1a, Y1, Y10
-	VPAND    Y1, Y12, Y1
-	VPADDQ   Y2, Y10, Y2
-	VMOVDQU  Y1, (DX)
-	VMOVDQU  Y2, 128(DX)
-	VMOVDQU  Y4, 256(DX)
-	VMOVDQU  Y7, 384(DX)
-	VMOVDQU  Y8, 512(DX)
-	VMOVDQU  Y9, 640(DX)
-	VMOVDQU  Y5, 768(DX)
-	VMOVDQU  Y6, 896(DX)
-	VMOVDQU  Y3, 1024(DX)
-	VMOVDQU  Y0, 1152(DX)
-	ADDQ     $0x20, DX
-	SUBQ     $0x04, BX
-	JGT      loop3
-	DECQ     CX
-	JNZ      loop2
-	MOVQ     out+0(FP), CX
-	MOVQ     lanes+24(FP), DX
-
-loop4:
-	VMOVDQU  128(AX), Y0
-	VPSLLQ   $0x1a, Y0, Y0
-	VPADDQ   (AX), Y0, Y0
-	VMOVDQU  384(AX), Y1
-	VPSLLQ   $0x1a, Y1, Y1
-	VPADDQ   256(AX), Y1, Y1
-	VMOVDQU  640(AX), Y2
-	VPSLLQ   $0x1a, Y2, Y2
-	VPADDQ   512(AX), Y2, Y2
-	VMOVDQU  896(AX), Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   768(AX), Y3, Y3
-	VMOVDQU  1152(AX), Y4
-	VPSLLQ   $0x1a, Y4, Y4
-	VPADDQ   1024(AX), Y4, Y4
+	VMOVDQU  (AX), Y0
+	VMOVDQU  128(AX), Y1
+	VMOVDQU  256(AX), Y2
+	VMOVDQU  384(AX), Y3
+	VMOVDQU  512(AX), Y4
+	VMOVDQU  constant4000000000000<>+0(SB), Y5
+	VPADDQ   Y5, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y5, Y2, Y2
+	VPADDQ   Y5, Y3, Y3
+	VPADDQ   Y5, Y4, Y4
 	VMOVDQU  constant7ffffffffffff<>+0(SB), Y5
 	VPAND    Y5, Y0, Y6
 	VPSRLQ   $0x33, Y4, Y7
@@ -275,29 +40,356 @@ loop4:
 	VPAND    Y4, Y5, Y4
 	VPSRLQ   $0x33, Y3, Y3
 	VPADDQ   Y4, Y3, Y3
-	VMOVDQU  Y6, (CX)
+	VMOVDQU  constant4330000000000000<>+0(SB), Y4
+	VPADDQ   Y4, Y6, Y5
+	VMOVDQU  constant4334000000000000<>+0(SB), Y6
+	VSUBPD   Y6, Y5, Y5
+	VPADDQ   Y4, Y0, Y0
+	VSUBPD   Y6, Y0, Y0
+	VPADDQ   Y4, Y1, Y1
+	VSUBPD   Y6, Y1, Y1
+	VPADDQ   Y4, Y2, Y2
+	VSUBPD   Y6, Y2, Y2
+	VPADDQ   Y4, Y3, Y3
+	VSUBPD   Y6, Y3, Y3
+	VMOVDQU  Y5, (CX)
 	VMOVDQU  Y0, 128(CX)
 	VMOVDQU  Y1, 256(CX)
 	VMOVDQU  Y2, 384(CX)
 	VMOVDQU  Y3, 512(CX)
-	ADDQ     $0x20, CX
 	ADDQ     $0x20, AX
+	ADDQ     $0x20, CX
 	SUBQ     $0x04, DX
-	JGT      loop4
+	JGT      loop1
+	MOVQ     count+16(FP), AX
+	DECQ     AX
+	JZ       last
+
+loop2:
+	MOVQ out+0(FP), CX
+	MOVQ lanes+24(FP), DX
+
+loop3:
+	VMOVDQU     constant4668000000000000<>+0(SB), Y0
+	VMOVAPD     Y0, Y1
+	VMOVDQU     (CX), Y2
+	VFMADD231PD Y2, Y2, Y1
+	VMOVDQU     constant4668000000000003<>+0(SB), Y3
+	VSUBPD      Y3, Y1, Y4
+	VFMSUB231PD Y2, Y2, Y4
+	VADDPD      Y2, Y2, Y2
+	VMOVAPD     Y0, Y5
+	VMOVDQU     128(CX), Y6
+	VFMADD231PD Y6, Y2, Y5
+	VSUBPD      Y3, Y5, Y7
+	VFMSUB231PD Y2, Y6, Y7
+	VPADDQ      Y1, Y7, Y1
+	VMOVAPD     Y0, Y7
+	VFMADD231PD Y6, Y6, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y6, Y6, Y8
+	VMOVAPD     Y7, Y9
+	VMOVDQU     256(CX), Y10
+	VFMADD231PD Y10, Y2, Y9
+	VSUBPD      Y7, Y9, Y7
+	VFMSUB231PD Y2, Y10, Y7
+	VADDPD      Y8, Y7, Y7
+	VPADDQ      Y5, Y7, Y5
+	VADDPD      Y6, Y6, Y6
+	VMOVAPD     Y0, Y7
+	VMOVDQU     384(CX), Y8
+	VFMADD231PD Y8, Y2, Y7
+	VSUBPD      Y3, Y7, Y11
+	VFMSUB231PD Y2, Y8, Y11
+	VPADDQ      Y9, Y11, Y9
+	VMOVAPD     Y0, Y11
+	VFMADD231PD Y6, Y10, Y11
+	VSUBPD      Y3, Y11, Y12
+	VFMSUB231PD Y6, Y10, Y12
+	VPADDQ      Y7, Y11, Y7
+	VPADDQ      Y9, Y12, Y9
+	VMOVAPD     Y0, Y11
+	VFMADD231PD Y10, Y10, Y11
+	VSUBPD      Y3, Y11, Y12
+	VFMSUB231PD Y10, Y10, Y12
+	VMOVAPD     Y11, Y13
+	VMOVDQU     512(CX), Y14
+	VFMADD231PD Y14, Y2, Y13
+	VSUBPD      Y11, Y13, Y11
+	VFMSUB231PD Y2, Y14, Y11
+	VADDPD      Y12, Y11, Y11
+	VPADDQ      Y7, Y11, Y2
+	VMOVAPD     Y0, Y7
+	VFMADD231PD Y6, Y8, Y7
+	VSUBPD      Y3, Y7, Y11
+	VFMSUB231PD Y6, Y8, Y11
+	VPADDQ      Y13, Y7, Y7
+	VPADDQ      Y2, Y11, Y2
+	VADDPD      Y10, Y10, Y10
+	VMOVAPD     Y0, Y11
+	VFMADD231PD Y6, Y14, Y11
+	VSUBPD      Y3, Y11, Y12
+	VFMSUB231PD Y6, Y14, Y12
+	VPADDQ      Y7, Y12, Y6
+	VMOVAPD     Y0, Y7
+	VFMADD231PD Y10, Y8, Y7
+	VSUBPD      Y3, Y7, Y12
+	VFMSUB231PD Y10, Y8, Y12
+	VPADDQ      Y11, Y7, Y7
+	VPADDQ      Y6, Y12, Y6
+	VPADDQ      Y4, Y6, Y4
+	VPADDQ      Y6, Y6, Y11
+	VPADDQ      Y4, Y11, Y4
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y4, Y6, Y4
+	VMOVAPD     Y0, Y6
+	VFMADD231PD Y8, Y8, Y6
+	VSUBPD      Y3, Y6, Y11
+	VFMSUB231PD Y8, Y8, Y11
+	VMOVAPD     Y6, Y12
+	VFMADD231PD Y10, Y14, Y12
+	VSUBPD      Y6, Y12, Y6
+	VFMSUB231PD Y10, Y14, Y6
+	VADDPD      Y11, Y6, Y6
+	VPADDQ      Y7, Y6, Y6
+	VPADDQ      Y1, Y6, Y1
+	VPADDQ      Y6, Y6, Y7
+	VPADDQ      Y1, Y7, Y1
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y1, Y6, Y1
+	VADDPD      Y8, Y8, Y6
+	VMOVAPD     Y0, Y7
+	VFMADD231PD Y6, Y14, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y6, Y14, Y8
+	VPADDQ      Y12, Y8, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y6, Y6, Y8
+	VPADDQ      Y5, Y8, Y5
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y5, Y6, Y5
+	VMOVAPD     Y0, Y0
+	VFMADD231PD Y14, Y14, Y0
+	VSUBPD      Y3, Y0, Y3
+	VFMSUB231PD Y14, Y14, Y3
+	VPADDQ      Y7, Y3, Y3
+	VPADDQ      Y9, Y3, Y6
+	VPADDQ      Y3, Y3, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y6, Y3, Y3
+	VPADDQ      Y2, Y0, Y2
+	VPADDQ      Y0, Y0, Y6
+	VPADDQ      Y2, Y6, Y2
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y2, Y0, Y0
+	VPADDQ      constant506bffffffffff68<>+0(SB), Y4, Y2
+	VPADDQ      constant703ffffffffffd4<>+0(SB), Y1, Y1
+	VPADDQ      constant4053ffffffffffd9<>+0(SB), Y5, Y4
+	VPADDQ      constantfcf3ffffffffffe6<>+0(SB), Y3, Y3
+	VPADDQ      constantb34bffffffffffeb<>+0(SB), Y0, Y0
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y2, Y6
+	VPSRLQ      $0x33, Y0, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPAND       Y1, Y5, Y7
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VPAND       Y4, Y5, Y7
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y7, Y1, Y1
+	VPAND       Y3, Y5, Y7
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VPAND       Y0, Y5, Y0
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y0, Y3, Y0
+	VMOVDQU     constant4330000000000000<>+0(SB), Y3
+	VPADDQ      Y3, Y6, Y5
+	VMOVDQU     constant4334000000000000<>+0(SB), Y6
+	VSUBPD      Y6, Y5, Y5
+	VPADDQ      Y3, Y2, Y2
+	VSUBPD      Y6, Y2, Y2
+	VPADDQ      Y3, Y1, Y1
+	VSUBPD      Y6, Y1, Y1
+	VPADDQ      Y3, Y4, Y4
+	VSUBPD      Y6, Y4, Y4
+	VPADDQ      Y3, Y0, Y0
+	VSUBPD      Y6, Y0, Y0
+	VMOVDQU     Y5, (CX)
+	VMOVDQU     Y2, 128(CX)
+	VMOVDQU     Y1, 256(CX)
+	VMOVDQU     Y4, 384(CX)
+	VMOVDQU     Y0, 512(CX)
+	ADDQ        $0x20, CX
+	SUBQ        $0x04, DX
+	JGT         loop3
+	DECQ        AX
+	JNZ         loop2
+
+last:
+	MOVQ out+0(FP), AX
+	MOVQ lanes+24(FP), CX
+
+loop4:
+	VMOVDQU     constant4668000000000000<>+0(SB), Y0
+	VMOVAPD     Y0, Y1
+	VMOVDQU     (AX), Y2
+	VFMADD231PD Y2, Y2, Y1
+	VMOVDQU     constant4668000000000003<>+0(SB), Y3
+	VSUBPD      Y3, Y1, Y4
+	VFMSUB231PD Y2, Y2, Y4
+	VADDPD      Y2, Y2, Y2
+	VMOVAPD     Y0, Y5
+	VMOVDQU     128(AX), Y6
+	VFMADD231PD Y6, Y2, Y5
+	VSUBPD      Y3, Y5, Y7
+	VFMSUB231PD Y2, Y6, Y7
+	VPADDQ      Y1, Y7, Y1
+	VMOVAPD     Y0, Y7
+	VFMADD231PD Y6, Y6, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y6, Y6, Y8
+	VMOVAPD     Y7, Y9
+	VMOVDQU     256(AX), Y10
+	VFMADD231PD Y10, Y2, Y9
+	VSUBPD      Y7, Y9, Y7
+	VFMSUB231PD Y2, Y10, Y7
+	VADDPD      Y8, Y7, Y7
+	VPADDQ      Y5, Y7, Y5
+	VADDPD      Y6, Y6, Y6
+	VMOVAPD     Y0, Y7
+	VMOVDQU     384(AX), Y8
+	VFMADD231PD Y8, Y2, Y7
+	VSUBPD      Y3, Y7, Y11
+	VFMSUB231PD Y2, Y8, Y11
+	VPADDQ      Y9, Y11, Y9
+	VMOVAPD     Y0, Y11
+	VFMADD231PD Y6, Y10, Y11
+	VSUBPD      Y3, Y11, Y12
+	VFMSUB231PD Y6, Y10, Y12
+	VPADDQ      Y7, Y11, Y7
+	VPADDQ      Y9, Y12, Y9
+	VMOVAPD     Y0, Y11
+	VFMADD231PD Y10, Y10, Y11
+	VSUBPD      Y3, Y11, Y12
+	VFMSUB231PD Y10, Y10, Y12
+	VMOVAPD     Y11, Y13
+	VMOVDQU     512(AX), Y14
+	VFMADD231PD Y14, Y2, Y13
+	VSUBPD      Y11, Y13, Y11
+	VFMSUB231PD Y2, Y14, Y11
+	VADDPD      Y12, Y11, Y11
+	VPADDQ      Y7, Y11, Y2
+	VMOVAPD     Y0, Y7
+	VFMADD231PD Y6, Y8, Y7
+	VSUBPD      Y3, Y7, Y11
+	VFMSUB231PD Y6, Y8, Y11
+	VPADDQ      Y13, Y7, Y7
+	VPADDQ      Y2, Y11, Y2
+	VADDPD      Y10, Y10, Y10
+	VMOVAPD     Y0, Y11
+	VFMADD231PD Y6, Y14, Y11
+	VSUBPD      Y3, Y11, Y12
+	VFMSUB231PD Y6, Y14, Y12
+	VPADDQ      Y7, Y12, Y6
+	VMOVAPD     Y0, Y7
+	VFMADD231PD Y10, Y8, Y7
+	VSUBPD      Y3, Y7, Y12
+	VFMSUB231PD Y10, Y8, Y12
+	VPADDQ      Y11, Y7, Y7
+	VPADDQ      Y6, Y12, Y6
+	VPADDQ      Y4, Y6, Y4
+	VPADDQ      Y6, Y6, Y11
+	VPADDQ      Y4, Y11, Y4
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y4, Y6, Y4
+	VMOVAPD     Y0, Y6
+	VFMADD231PD Y8, Y8, Y6
+	VSUBPD      Y3, Y6, Y11
+	VFMSUB231PD Y8, Y8, Y11
+	VMOVAPD     Y6, Y12
+	VFMADD231PD Y10, Y14, Y12
+	VSUBPD      Y6, Y12, Y6
+	VFMSUB231PD Y10, Y14, Y6
+	VADDPD      Y11, Y6, Y6
+	VPADDQ      Y7, Y6, Y6
+	VPADDQ      Y1, Y6, Y1
+	VPADDQ      Y6, Y6, Y7
+	VPADDQ      Y1, Y7, Y1
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y1, Y6, Y1
+	VADDPD      Y8, Y8, Y6
+	VMOVAPD     Y0, Y7
+	VFMADD231PD Y6, Y14, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y6, Y14, Y8
+	VPADDQ      Y12, Y8, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y6, Y6, Y8
+	VPADDQ      Y5, Y8, Y5
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y5, Y6, Y5
+	VMOVAPD     Y0, Y0
+	VFMADD231PD Y14, Y14, Y0
+	VSUBPD      Y3, Y0, Y3
+	VFMSUB231PD Y14, Y14, Y3
+	VPADDQ      Y7, Y3, Y3
+	VPADDQ      Y9, Y3, Y6
+	VPADDQ      Y3, Y3, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y6, Y3, Y3
+	VPADDQ      Y2, Y0, Y2
+	VPADDQ      Y0, Y0, Y6
+	VPADDQ      Y2, Y6, Y2
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y2, Y0, Y0
+	VPADDQ      constant5067ffffffffff68<>+0(SB), Y4, Y2
+	VPADDQ      constant6ffffffffffffd4<>+0(SB), Y1, Y1
+	VPADDQ      constant404fffffffffffd9<>+0(SB), Y5, Y4
+	VPADDQ      constantfcefffffffffffe6<>+0(SB), Y3, Y3
+	VPADDQ      constantb347ffffffffffeb<>+0(SB), Y0, Y0
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y2, Y6
+	VPSRLQ      $0x33, Y0, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPAND       Y1, Y5, Y7
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VPAND       Y4, Y5, Y7
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y7, Y1, Y1
+	VPAND       Y3, Y5, Y7
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VPAND       Y0, Y5, Y0
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y0, Y3, Y0
+	VMOVDQU     Y6, (AX)
+	VMOVDQU     Y2, 128(AX)
+	VMOVDQU     Y1, 256(AX)
+	VMOVDQU     Y4, 384(AX)
+	VMOVDQU     Y0, 512(AX)
+	ADDQ        $0x20, AX
+	SUBQ        $0x04, CX
+	JGT         loop4
 	VZEROUPPER
 	RET
 
-DATA constant3ffffff<>+0(SB)/8, $0x0000000003ffffff
-DATA constant3ffffff<>+8(SB)/8, $0x0000000003ffffff
-DATA constant3ffffff<>+16(SB)/8, $0x0000000003ffffff
-DATA constant3ffffff<>+24(SB)/8, $0x0000000003ffffff
-GLOBL constant3ffffff<>(SB), RODATA|NOPTR, $32
+DATA constant7ffffffffffff<>+0(SB)/8, $0x0007ffffffffffff
+DATA constant7ffffffffffff<>+8(SB)/8, $0x0007ffffffffffff
+DATA constant7ffffffffffff<>+16(SB)/8, $0x0007ffffffffffff
+DATA constant7ffffffffffff<>+24(SB)/8, $0x0007ffffffffffff
+GLOBL constant7ffffffffffff<>(SB), RODATA|NOPTR, $32
 
-DATA constant26<>+0(SB)/8, $0x0000000000000026
-DATA constant26<>+8(SB)/8, $0x0000000000000026
-DATA constant26<>+16(SB)/8, $0x0000000000000026
-DATA constant26<>+24(SB)/8, $0x0000000000000026
-GLOBL constant26<>(SB), RODATA|NOPTR, $32
+DATA constant4000000000000<>+0(SB)/8, $0x0004000000000000
+DATA constant4000000000000<>+8(SB)/8, $0x0004000000000000
+DATA constant4000000000000<>+16(SB)/8, $0x0004000000000000
+DATA constant4000000000000<>+24(SB)/8, $0x0004000000000000
+GLOBL constant4000000000000<>(SB), RODATA|NOPTR, $32
 
 DATA constant13<>+0(SB)/8, $0x0000000000000013
 DATA constant13<>+8(SB)/8, $0x0000000000000013
@@ -305,17 +397,89 @@ DATA constant13<>+16(SB)/8, $0x0000000000000013
 DATA constant13<>+24(SB)/8, $0x0000000000000013
 GLOBL constant13<>(SB), RODATA|NOPTR, $32
 
-DATA constant1ffffff<>+0(SB)/8, $0x0000000001ffffff
-DATA constant1ffffff<>+8(SB)/8, $0x0000000001ffffff
-DATA constant1ffffff<>+16(SB)/8, $0x0000000001ffffff
-DATA constant1ffffff<>+24(SB)/8, $0x0000000001ffffff
-GLOBL constant1ffffff<>(SB), RODATA|NOPTR, $32
+DATA constant4330000000000000<>+0(SB)/8, $0x4330000000000000
+DATA constant4330000000000000<>+8(SB)/8, $0x4330000000000000
+DATA constant4330000000000000<>+16(SB)/8, $0x4330000000000000
+DATA constant4330000000000000<>+24(SB)/8, $0x4330000000000000
+GLOBL constant4330000000000000<>(SB), RODATA|NOPTR, $32
 
-DATA constant7ffffffffffff<>+0(SB)/8, $0x0007ffffffffffff
-DATA constant7ffffffffffff<>+8(SB)/8, $0x0007ffffffffffff
-DATA constant7ffffffffffff<>+16(SB)/8, $0x0007ffffffffffff
-DATA constant7ffffffffffff<>+24(SB)/8, $0x0007ffffffffffff
-GLOBL constant7ffffffffffff<>(SB), RODATA|NOPTR, $32
+DATA constant4334000000000000<>+0(SB)/8, $0x4334000000000000
+DATA constant4334000000000000<>+8(SB)/8, $0x4334000000000000
+DATA constant4334000000000000<>+16(SB)/8, $0x4334000000000000
+DATA constant4334000000000000<>+24(SB)/8, $0x4334000000000000
+GLOBL constant4334000000000000<>(SB), RODATA|NOPTR, $32
+
+DATA constant4668000000000000<>+0(SB)/8, $0x4668000000000000
+DATA constant4668000000000000<>+8(SB)/8, $0x4668000000000000
+DATA constant4668000000000000<>+16(SB)/8, $0x4668000000000000
+DATA constant4668000000000000<>+24(SB)/8, $0x4668000000000000
+GLOBL constant4668000000000000<>(SB), RODATA|NOPTR, $32
+
+DATA constant4668000000000003<>+0(SB)/8, $0x4668000000000003
+DATA constant4668000000000003<>+8(SB)/8, $0x4668000000000003
+DATA constant4668000000000003<>+16(SB)/8, $0x4668000000000003
+DATA constant4668000000000003<>+24(SB)/8, $0x4668000000000003
+GLOBL constant4668000000000003<>(SB), RODATA|NOPTR, $32
+
+DATA constant506bffffffffff68<>+0(SB)/8, $0x506bffffffffff68
+DATA constant506bffffffffff68<>+8(SB)/8, $0x506bffffffffff68
+DATA constant506bffffffffff68<>+16(SB)/8, $0x506bffffffffff68
+DATA constant506bffffffffff68<>+24(SB)/8, $0x506bffffffffff68
+GLOBL constant506bffffffffff68<>(SB), RODATA|NOPTR, $32
+
+DATA constant703ffffffffffd4<>+0(SB)/8, $0x0703ffffffffffd4
+DATA constant703ffffffffffd4<>+8(SB)/8, $0x0703ffffffffffd4
+DATA constant703ffffffffffd4<>+16(SB)/8, $0x0703ffffffffffd4
+DATA constant703ffffffffffd4<>+24(SB)/8, $0x0703ffffffffffd4
+GLOBL constant703ffffffffffd4<>(SB), RODATA|NOPTR, $32
+
+DATA constant4053ffffffffffd9<>+0(SB)/8, $0x4053ffffffffffd9
+DATA constant4053ffffffffffd9<>+8(SB)/8, $0x4053ffffffffffd9
+DATA constant4053ffffffffffd9<>+16(SB)/8, $0x4053ffffffffffd9
+DATA constant4053ffffffffffd9<>+24(SB)/8, $0x4053ffffffffffd9
+GLOBL constant4053ffffffffffd9<>(SB), RODATA|NOPTR, $32
+
+DATA constantfcf3ffffffffffe6<>+0(SB)/8, $0xfcf3ffffffffffe6
+DATA constantfcf3ffffffffffe6<>+8(SB)/8, $0xfcf3ffffffffffe6
+DATA constantfcf3ffffffffffe6<>+16(SB)/8, $0xfcf3ffffffffffe6
+DATA constantfcf3ffffffffffe6<>+24(SB)/8, $0xfcf3ffffffffffe6
+GLOBL constantfcf3ffffffffffe6<>(SB), RODATA|NOPTR, $32
+
+DATA constantb34bffffffffffeb<>+0(SB)/8, $0xb34bffffffffffeb
+DATA constantb34bffffffffffeb<>+8(SB)/8, $0xb34bffffffffffeb
+DATA constantb34bffffffffffeb<>+16(SB)/8, $0xb34bffffffffffeb
+DATA constantb34bffffffffffeb<>+24(SB)/8, $0xb34bffffffffffeb
+GLOBL constantb34bffffffffffeb<>(SB), RODATA|NOPTR, $32
+
+DATA constant5067ffffffffff68<>+0(SB)/8, $0x5067ffffffffff68
+DATA constant5067ffffffffff68<>+8(SB)/8, $0x5067ffffffffff68
+DATA constant5067ffffffffff68<>+16(SB)/8, $0x5067ffffffffff68
+DATA constant5067ffffffffff68<>+24(SB)/8, $0x5067ffffffffff68
+GLOBL constant5067ffffffffff68<>(SB), RODATA|NOPTR, $32
+
+DATA constant6ffffffffffffd4<>+0(SB)/8, $0x06ffffffffffffd4
+DATA constant6ffffffffffffd4<>+8(SB)/8, $0x06ffffffffffffd4
+DATA constant6ffffffffffffd4<>+16(SB)/8, $0x06ffffffffffffd4
+DATA constant6ffffffffffffd4<>+24(SB)/8, $0x06ffffffffffffd4
+GLOBL constant6ffffffffffffd4<>(SB), RODATA|NOPTR, $32
+
+DATA constant404fffffffffffd9<>+0(SB)/8, $0x404fffffffffffd9
+DATA constant404fffffffffffd9<>+8(SB)/8, $0x404fffffffffffd9
+DATA constant404fffffffffffd9<>+16(SB)/8, $0x404fffffffffffd9
+DATA constant404fffffffffffd9<>+24(SB)/8, $0x404fffffffffffd9
+GLOBL constant404fffffffffffd9<>(SB), RODATA|NOPTR, $32
+
+DATA constantfcefffffffffffe6<>+0(SB)/8, $0xfcefffffffffffe6
+DATA constantfcefffffffffffe6<>+8(SB)/8, $0xfcefffffffffffe6
+DATA constantfcefffffffffffe6<>+16(SB)/8, $0xfcefffffffffffe6
+DATA constantfcefffffffffffe6<>+24(SB)/8, $0xfcefffffffffffe6
+GLOBL constantfcefffffffffffe6<>(SB), RODATA|NOPTR, $32
+
+DATA constantb347ffffffffffeb<>+0(SB)/8, $0xb347ffffffffffeb
+DATA constantb347ffffffffffeb<>+8(SB)/8, $0xb347ffffffffffeb
+DATA constantb347ffffffffffeb<>+16(SB)/8, $0xb347ffffffffffeb
+DATA constantb347ffffffffffeb<>+24(SB)/8, $0xb347ffffffffffeb
+GLOBL constantb347ffffffffffeb<>(SB), RODATA|NOPTR, $32
 
 // func addBatchAVX2(out *uint64, a *uint64, b *uint64)
 // Requires: AVX, AVX2
@@ -390,17 +554,17 @@ loop6:
 	VMOVDQU  256(DX), Y7
 	VMOVDQU  384(DX), Y8
 	VMOVDQU  512(DX), Y9
-	VPADDQ   constant1fffffffffffb4<>+0(SB), Y0, Y0
 	VPSUBQ   Y5, Y0, Y0
-	VMOVDQU  constant1ffffffffffffc<>+0(SB), Y5
-	VPADDQ   Y5, Y1, Y1
 	VPSUBQ   Y6, Y1, Y1
-	VPADDQ   Y5, Y2, Y2
 	VPSUBQ   Y7, Y2, Y2
-	VPADDQ   Y5, Y3, Y3
 	VPSUBQ   Y8, Y3, Y3
-	VPADDQ   Y5, Y4, Y4
 	VPSUBQ   Y9, Y4, Y4
+	VPADDQ   constantfffffffffffda<>+0(SB), Y0, Y0
+	VMOVDQU  constantffffffffffffe<>+0(SB), Y5
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y5, Y2, Y2
+	VPADDQ   Y5, Y3, Y3
+	VPADDQ   Y5, Y4, Y4
 	VMOVDQU  constant7ffffffffffff<>+0(SB), Y5
 	VPAND    Y5, Y0, Y6
 	VPSRLQ   $0x33, Y4, Y7
@@ -431,17 +595,17 @@ loop6:
 	VZEROUPPER
 	RET
 
-DATA constant1fffffffffffb4<>+0(SB)/8, $0x001fffffffffffb4
-DATA constant1fffffffffffb4<>+8(SB)/8, $0x001fffffffffffb4
-DATA constant1fffffffffffb4<>+16(SB)/8, $0x001fffffffffffb4
-DATA constant1fffffffffffb4<>+24(SB)/8, $0x001fffffffffffb4
-GLOBL constant1fffffffffffb4<>(SB), RODATA|NOPTR, $32
+DATA constantfffffffffffda<>+0(SB)/8, $0x000fffffffffffda
+DATA constantfffffffffffda<>+8(SB)/8, $0x000fffffffffffda
+DATA constantfffffffffffda<>+16(SB)/8, $0x000fffffffffffda
+DATA constantfffffffffffda<>+24(SB)/8, $0x000fffffffffffda
+GLOBL constantfffffffffffda<>(SB), RODATA|NOPTR, $32
 
-DATA constant1ffffffffffffc<>+0(SB)/8, $0x001ffffffffffffc
-DATA constant1ffffffffffffc<>+8(SB)/8, $0x001ffffffffffffc
-DATA constant1ffffffffffffc<>+16(SB)/8, $0x001ffffffffffffc
-DATA constant1ffffffffffffc<>+24(SB)/8, $0x001ffffffffffffc
-GLOBL constant1ffffffffffffc<>(SB), RODATA|NOPTR, $32
+DATA constantffffffffffffe<>+0(SB)/8, $0x000ffffffffffffe
+DATA constantffffffffffffe<>+8(SB)/8, $0x000ffffffffffffe
+DATA constantffffffffffffe<>+16(SB)/8, $0x000ffffffffffffe
+DATA constantffffffffffffe<>+24(SB)/8, $0x000ffffffffffffe
+GLOBL constantffffffffffffe<>(SB), RODATA|NOPTR, $32
 
 // func selectBatchAVX2(out *uint64, a *uint64, lanes uint16)
 // Requires: AVX, AVX2
@@ -638,8 +802,8 @@ DATA constant0<>+24(SB)/8, $0x0000000000000000
 GLOBL constant0<>(SB), RODATA|NOPTR, $32
 
 // func multiplyBatchAVX2(out *uint64, a *uint64, b *uint64)
-// Requires: AVX, AVX2
-TEXT ·multiplyBatchAVX2(SB), $576-24
+// Requires: AVX, AVX2, FMA3
+TEXT ·multiplyBatchAVX2(SB), $160-24
 	LEAQ 63(SP), AX
 	ANDQ $-64, AX
 	MOVQ AX, SI
@@ -649,307 +813,287 @@ TEXT ·multiplyBatchAVX2(SB), $576-24
 	MOVQ $0x00000010, BX
 
 loop8:
-	VMOVDQU  (CX), Y0
-	VMOVDQU  constant3ffffff<>+0(SB), Y1
-	VPAND    Y1, Y0, Y2
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  128(CX), Y3
-	VPAND    Y3, Y1, Y4
-	VPSRLQ   $0x1a, Y3, Y3
-	VMOVDQU  256(CX), Y5
-	VPAND    Y5, Y1, Y6
-	VPSRLQ   $0x1a, Y5, Y5
-	VMOVDQU  384(CX), Y7
-	VPAND    Y7, Y1, Y8
-	VPSRLQ   $0x1a, Y7, Y7
-	VMOVDQU  512(CX), Y9
-	VPAND    Y9, Y1, Y10
-	VPSRLQ   $0x1a, Y9, Y9
-	VMOVDQU  (DX), Y11
-	VPAND    Y11, Y1, Y12
-	VPSRLQ   $0x1a, Y11, Y11
-	VPMULUDQ Y2, Y12, Y13
-	VPMULUDQ Y4, Y12, Y14
-	VPMULUDQ Y6, Y12, Y15
-	VMOVDQU  Y9, (SI)
-	VPMULUDQ Y8, Y12, Y9
-	VMOVDQU  Y12, 32(SI)
-	VPMULUDQ Y10, Y12, Y12
-	VMOVDQU  Y7, 64(SI)
-	VMOVDQU  128(DX), Y7
-	VMOVDQU  Y5, 96(SI)
-	VPAND    Y7, Y1, Y5
-	VPSRLQ   $0x1a, Y7, Y7
-	VMOVDQU  Y7, 128(SI)
-	VPMULUDQ Y2, Y5, Y7
-	VPADDQ   Y14, Y7, Y7
-	VPMULUDQ Y4, Y5, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ Y6, Y5, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ Y8, Y5, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ constant13<>+0(SB), Y5, Y15
-	VPMULUDQ Y10, Y15, Y15
-	VPADDQ   Y13, Y15, Y13
-	VMOVDQU  256(DX), Y15
-	VMOVDQU  Y5, 160(SI)
-	VPAND    Y15, Y1, Y5
-	VPSRLQ   $0x1a, Y15, Y15
-	VMOVDQU  Y15, 192(SI)
-	VPMULUDQ Y2, Y5, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y4, Y5, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ Y6, Y5, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ constant13<>+0(SB), Y5, Y15
-	VMOVDQU  Y5, 224(SI)
-	VPMULUDQ Y8, Y15, Y5
-	VPADDQ   Y13, Y5, Y5
-	VPMULUDQ Y10, Y15, Y13
-	VPADDQ   Y7, Y13, Y7
-	VMOVDQU  384(DX), Y13
-	VPAND    Y13, Y1, Y15
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  Y13, 256(SI)
-	VPMULUDQ Y2, Y15, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ Y4, Y15, Y13
-	VPADDQ   Y12, Y13, Y12
-	VPMULUDQ constant13<>+0(SB), Y15, Y13
-	VMOVDQU  Y15, 288(SI)
-	VPMULUDQ Y6, Y13, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ Y8, Y13, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y10, Y13, Y13
-	VPADDQ   Y14, Y13, Y13
-	VMOVDQU  512(DX), Y14
-	VPAND    Y14, Y1, Y1
-	VPSRLQ   $0x1a, Y14, Y14
-	VPMULUDQ Y2, Y1, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ constant13<>+0(SB), Y1, Y15
-	VMOVDQU  Y12, 320(SI)
-	VPMULUDQ Y4, Y15, Y12
-	VPADDQ   Y5, Y12, Y5
-	VPMULUDQ Y6, Y15, Y12
-	VPADDQ   Y7, Y12, Y7
-	VPMULUDQ Y8, Y15, Y12
-	VPADDQ   Y13, Y12, Y12
-	VPMULUDQ Y10, Y15, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ Y0, Y11, Y13
-	VPMULUDQ Y3, Y11, Y15
-	VMOVDQU  Y9, 352(SI)
-	VPMULUDQ 96(SI), Y11, Y9
-	VMOVDQU  Y12, 384(SI)
-	VPMULUDQ 64(SI), Y11, Y12
-	VMOVDQU  Y7, 416(SI)
-	VPMULUDQ (SI), Y11, Y7
-	VMOVDQU  Y5, 448(SI)
-	VMOVDQU  128(SI), Y5
-	VMOVDQU  Y1, 480(SI)
-	VPMULUDQ Y5, Y0, Y1
-	VPADDQ   Y15, Y1, Y1
-	VPMULUDQ Y3, Y5, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ 96(SI), Y5, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 64(SI), Y5, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ constant13<>+0(SB), Y5, Y15
-	VPMULUDQ (SI), Y15, Y15
-	VPADDQ   Y13, Y15, Y13
-	VMOVDQU  192(SI), Y15
-	VPMULUDQ Y15, Y0, Y5
-	VPADDQ   Y9, Y5, Y5
-	VPMULUDQ Y3, Y15, Y9
-	VPADDQ   Y12, Y9, Y9
-	VPMULUDQ 96(SI), Y15, Y12
-	VPADDQ   Y7, Y12, Y7
-	VPMULUDQ constant13<>+0(SB), Y15, Y12
-	VPMULUDQ 64(SI), Y12, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ (SI), Y12, Y12
-	VPADDQ   Y1, Y12, Y1
-	VMOVDQU  256(SI), Y12
-	VPMULUDQ Y12, Y0, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ Y3, Y12, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ constant13<>+0(SB), Y12, Y15
-	VPMULUDQ 96(SI), Y15, Y12
-	VPADDQ   Y13, Y12, Y12
-	VPMULUDQ 64(SI), Y15, Y13
-	VPADDQ   Y1, Y13, Y1
-	VPMULUDQ (SI), Y15, Y13
-	VPADDQ   Y5, Y13, Y5
-	VPMULUDQ Y0, Y14, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ constant13<>+0(SB), Y14, Y13
-	VPMULUDQ Y3, Y13, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 96(SI), Y13, Y15
-	VPADDQ   Y1, Y15, Y1
-	VPMULUDQ 64(SI), Y13, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ (SI), Y13, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPADDQ   Y2, Y0, Y0
-	VPADDQ   Y4, Y3, Y2
-	VPADDQ   96(SI), Y6, Y3
-	VPADDQ   64(SI), Y8, Y4
-	VPADDQ   (SI), Y10, Y6
-	VPADDQ   32(SI), Y11, Y8
-	VPMULUDQ Y0, Y8, Y10
-	VPMULUDQ Y2, Y8, Y11
-	VPMULUDQ Y3, Y8, Y13
-	VPMULUDQ Y4, Y8, Y15
-	VPMULUDQ Y6, Y8, Y8
-	VMOVDQU  Y9, (SI)
-	VMOVDQU  128(SI), Y9
-	VPADDQ   160(SI), Y9, Y9
-	VMOVDQU  Y5, 32(SI)
-	VPMULUDQ Y0, Y9, Y5
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ Y2, Y9, Y11
-	VPADDQ   Y13, Y11, Y11
-	VPMULUDQ Y3, Y9, Y13
-	VPADDQ   Y15, Y13, Y13
-	VPMULUDQ Y4, Y9, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y9, Y9
-	VPMULUDQ Y6, Y9, Y9
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  192(SI), Y10
-	VPADDQ   224(SI), Y10, Y10
-	VPMULUDQ Y0, Y10, Y15
-	VPADDQ   Y11, Y15, Y11
-	VPMULUDQ Y2, Y10, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y3, Y10, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPMULUDQ Y4, Y10, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ Y6, Y10, Y10
-	VPADDQ   Y5, Y10, Y5
-	VMOVDQU  256(SI), Y10
-	VPADDQ   288(SI), Y10, Y10
-	VPMULUDQ Y0, Y10, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y2, Y10, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPMULUDQ Y3, Y10, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ Y4, Y10, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ Y6, Y10, Y10
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   480(SI), Y14, Y11
-	VPMULUDQ Y0, Y11, Y0
-	VPADDQ   Y8, Y0, Y0
-	VPMULUDQ constant13<>+0(SB), Y11, Y8
-	VPMULUDQ Y2, Y8, Y2
-	VPADDQ   Y9, Y2, Y2
-	VPMULUDQ Y3, Y8, Y3
-	VPADDQ   Y5, Y3, Y3
-	VPMULUDQ Y4, Y8, Y4
-	VPADDQ   Y10, Y4, Y4
-	VPMULUDQ Y6, Y8, Y5
-	VPADDQ   Y13, Y5, Y5
-	VPADDQ   Y7, Y7, Y6
-	VPADDQ   448(SI), Y6, Y8
-	VPADDQ   Y6, Y6, Y9
-	VPADDQ   Y8, Y9, Y8
-	VPSLLQ   $0x04, Y6, Y6
-	VPADDQ   Y8, Y6, Y6
-	VPADDQ   448(SI), Y12, Y8
-	VPSUBQ   Y8, Y2, Y2
-	VPADDQ   Y12, Y12, Y8
-	VMOVDQU  416(SI), Y9
-	VPADDQ   Y9, Y8, Y8
-	VPADDQ   Y9, Y1, Y9
-	VPSUBQ   Y9, Y3, Y3
-	VPADDQ   Y1, Y1, Y1
-	VMOVDQU  384(SI), Y9
-	VPADDQ   Y9, Y1, Y1
-	VMOVDQU  32(SI), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSUBQ   Y9, Y4, Y4
-	VPADDQ   Y10, Y10, Y9
-	VMOVDQU  352(SI), Y10
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  (SI), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPSUBQ   Y10, Y5, Y5
-	VPADDQ   Y11, Y11, Y10
-	VMOVDQU  320(SI), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y11, Y7, Y7
-	VPSUBQ   Y7, Y0, Y0
-	VPAND    constant1ffffff<>+0(SB), Y2, Y7
-	VPSLLQ   $0x1a, Y7, Y7
-	VPADDQ   Y6, Y7, Y6
-	VPSRLQ   $0x19, Y0, Y7
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPADDQ   Y6, Y7, Y6
-	VPAND    constant1ffffff<>+0(SB), Y3, Y7
-	VPSLLQ   $0x1a, Y7, Y7
-	VPADDQ   Y8, Y7, Y7
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y7, Y2, Y2
-	VPAND    constant1ffffff<>+0(SB), Y4, Y7
-	VPSLLQ   $0x1a, Y7, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPSRLQ   $0x19, Y3, Y3
-	VPADDQ   Y1, Y3, Y1
-	VPAND    constant1ffffff<>+0(SB), Y5, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y9, Y3, Y3
-	VPSRLQ   $0x19, Y4, Y4
-	VPADDQ   Y3, Y4, Y3
-	VPAND    constant1ffffff<>+0(SB), Y0, Y0
-	VPSLLQ   $0x1a, Y0, Y0
-	VPADDQ   Y10, Y0, Y0
-	VPSRLQ   $0x19, Y5, Y4
-	VPADDQ   Y0, Y4, Y0
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y4
-	VPAND    Y4, Y6, Y5
-	VPSRLQ   $0x33, Y0, Y7
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPAND    Y2, Y4, Y7
-	VPSRLQ   $0x33, Y6, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPAND    Y1, Y4, Y7
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y7, Y2, Y2
-	VPAND    Y3, Y4, Y7
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    Y0, Y4, Y0
-	VPSRLQ   $0x33, Y3, Y3
-	VPADDQ   Y0, Y3, Y0
-	VMOVDQU  Y5, (AX)
-	VMOVDQU  Y6, 128(AX)
-	VMOVDQU  Y2, 256(AX)
-	VMOVDQU  Y1, 384(AX)
-	VMOVDQU  Y0, 512(AX)
-	ADDQ     $0x20, AX
-	ADDQ     $0x20, CX
-	ADDQ     $0x20, DX
-	SUBQ     $0x04, BX
-	JGT      loop8
+	VMOVDQU     (CX), Y0
+	VMOVDQU     constant4330000000000000<>+0(SB), Y1
+	VPADDQ      Y1, Y0, Y0
+	VSUBPD      Y1, Y0, Y0
+	VMOVDQU     (DX), Y2
+	VPADDQ      Y1, Y2, Y2
+	VSUBPD      Y1, Y2, Y2
+	VMOVAPD     constant4660000000000000<>+0(SB), Y3
+	VFMADD231PD Y0, Y2, Y3
+	VSUBPD      constant4660000000000003<>+0(SB), Y3, Y4
+	VFMSUB231PD Y0, Y2, Y4
+	VMOVDQU     128(DX), Y5
+	VPADDQ      Y1, Y5, Y5
+	VSUBPD      Y1, Y5, Y5
+	VMOVDQU     128(CX), Y6
+	VPADDQ      Y1, Y6, Y6
+	VSUBPD      Y1, Y6, Y6
+	VMOVDQU     constant4660000000000000<>+0(SB), Y7
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y0, Y5, Y8
+	VMOVDQU     constant4660000000000003<>+0(SB), Y9
+	VSUBPD      Y9, Y8, Y10
+	VFMSUB231PD Y0, Y5, Y10
+	VPADDQ      Y3, Y10, Y3
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y6, Y2, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y6, Y2, Y11
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y3, Y11, Y3
+	VMOVDQU     256(DX), Y10
+	VPADDQ      Y1, Y10, Y10
+	VSUBPD      Y1, Y10, Y10
+	VMOVDQU     256(CX), Y11
+	VPADDQ      Y1, Y11, Y11
+	VSUBPD      Y1, Y11, Y11
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y0, Y10, Y12
+	VSUBPD      Y9, Y12, Y13
+	VFMSUB231PD Y0, Y10, Y13
+	VPADDQ      Y8, Y13, Y8
+	VMOVAPD     Y7, Y13
+	VFMADD231PD Y6, Y5, Y13
+	VSUBPD      Y9, Y13, Y14
+	VFMSUB231PD Y6, Y5, Y14
+	VPADDQ      Y12, Y13, Y12
+	VPADDQ      Y8, Y14, Y8
+	VMOVAPD     Y7, Y13
+	VFMADD231PD Y11, Y2, Y13
+	VSUBPD      Y9, Y13, Y14
+	VFMSUB231PD Y11, Y2, Y14
+	VPADDQ      Y12, Y13, Y12
+	VPADDQ      Y8, Y14, Y8
+	VMOVDQU     384(DX), Y13
+	VPADDQ      Y1, Y13, Y13
+	VSUBPD      Y1, Y13, Y13
+	VMOVDQU     384(CX), Y14
+	VPADDQ      Y1, Y14, Y14
+	VSUBPD      Y1, Y14, Y14
+	VMOVAPD     Y7, Y15
+	VFMADD231PD Y0, Y13, Y15
+	VMOVDQU     Y8, (SI)
+	VSUBPD      Y9, Y15, Y8
+	VFMSUB231PD Y0, Y13, Y8
+	VPADDQ      Y12, Y8, Y8
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y6, Y10, Y12
+	VMOVDQU     Y3, 32(SI)
+	VSUBPD      Y9, Y12, Y3
+	VFMSUB231PD Y6, Y10, Y3
+	VPADDQ      Y15, Y12, Y12
+	VPADDQ      Y8, Y3, Y3
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y11, Y5, Y8
+	VSUBPD      Y9, Y8, Y15
+	VFMSUB231PD Y11, Y5, Y15
+	VPADDQ      Y12, Y8, Y8
+	VPADDQ      Y3, Y15, Y3
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y14, Y2, Y12
+	VSUBPD      Y9, Y12, Y15
+	VFMSUB231PD Y14, Y2, Y15
+	VPADDQ      Y8, Y12, Y8
+	VPADDQ      Y3, Y15, Y3
+	VMOVDQU     512(DX), Y12
+	VPADDQ      Y1, Y12, Y12
+	VSUBPD      Y1, Y12, Y12
+	VMOVDQU     512(CX), Y15
+	VPADDQ      Y1, Y15, Y15
+	VSUBPD      Y1, Y15, Y1
+	VMOVAPD     Y7, Y15
+	VFMADD231PD Y0, Y12, Y15
+	VMOVDQU     Y3, 64(SI)
+	VSUBPD      Y9, Y15, Y3
+	VFMSUB231PD Y0, Y12, Y3
+	VPADDQ      Y8, Y3, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y6, Y13, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y6, Y13, Y8
+	VPADDQ      Y15, Y3, Y3
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y11, Y10, Y8
+	VSUBPD      Y9, Y8, Y15
+	VFMSUB231PD Y11, Y10, Y15
+	VPADDQ      Y3, Y8, Y3
+	VPADDQ      Y0, Y15, Y0
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y14, Y5, Y8
+	VSUBPD      Y9, Y8, Y15
+	VFMSUB231PD Y14, Y5, Y15
+	VPADDQ      Y3, Y8, Y3
+	VPADDQ      Y0, Y15, Y0
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y1, Y2, Y8
+	VSUBPD      Y9, Y8, Y15
+	VFMSUB231PD Y1, Y2, Y15
+	VPADDQ      Y3, Y8, Y2
+	VPADDQ      Y0, Y15, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y6, Y12, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y6, Y12, Y8
+	VPADDQ      Y2, Y8, Y2
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y11, Y13, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y11, Y13, Y8
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y8, Y2
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y14, Y10, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y14, Y10, Y8
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y8, Y2
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y1, Y5, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y1, Y5, Y8
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y8, Y2
+	VPADDQ      Y4, Y2, Y4
+	VPADDQ      Y2, Y2, Y5
+	VPADDQ      Y4, Y5, Y4
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y4, Y2, Y2
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y11, Y12, Y4
+	VSUBPD      Y9, Y4, Y5
+	VFMSUB231PD Y11, Y12, Y5
+	VPADDQ      Y3, Y5, Y3
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y14, Y13, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y14, Y13, Y6
+	VPADDQ      Y4, Y5, Y4
+	VPADDQ      Y3, Y6, Y3
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y1, Y10, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y1, Y10, Y6
+	VPADDQ      Y4, Y5, Y4
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      32(SI), Y3, Y5
+	VPADDQ      Y3, Y3, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y5, Y3, Y3
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y14, Y12, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y14, Y12, Y6
+	VPADDQ      Y4, Y6, Y4
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y1, Y13, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y1, Y13, Y8
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y4, Y8, Y4
+	VPADDQ      (SI), Y4, Y6
+	VPADDQ      Y4, Y4, Y8
+	VPADDQ      Y6, Y8, Y6
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y6, Y4, Y4
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y1, Y12, Y6
+	VSUBPD      Y9, Y6, Y7
+	VFMSUB231PD Y1, Y12, Y7
+	VPADDQ      Y5, Y7, Y1
+	VPADDQ      64(SI), Y1, Y5
+	VPADDQ      Y1, Y1, Y7
+	VPADDQ      Y5, Y7, Y5
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y5, Y1, Y1
+	VPADDQ      Y0, Y6, Y0
+	VPADDQ      Y6, Y6, Y5
+	VPADDQ      Y0, Y5, Y0
+	VPSLLQ      $0x04, Y6, Y5
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      constantabbfffffffffffc7<>+0(SB), Y2, Y2
+	VPADDQ      constant5827ffffffffffd9<>+0(SB), Y3, Y3
+	VPADDQ      constant48fffffffffffe2<>+0(SB), Y4, Y4
+	VPADDQ      constantb0f7ffffffffffeb<>+0(SB), Y1, Y1
+	VPADDQ      constant5d5ffffffffffff4<>+0(SB), Y0, Y0
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y2, Y6
+	VPSRLQ      $0x33, Y0, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPAND       Y3, Y5, Y7
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VPAND       Y4, Y5, Y7
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y7, Y3, Y3
+	VPAND       Y1, Y5, Y7
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VPAND       Y0, Y5, Y0
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y0, Y1, Y0
+	VMOVDQU     Y6, (AX)
+	VMOVDQU     Y2, 128(AX)
+	VMOVDQU     Y3, 256(AX)
+	VMOVDQU     Y4, 384(AX)
+	VMOVDQU     Y0, 512(AX)
+	ADDQ        $0x20, AX
+	ADDQ        $0x20, CX
+	ADDQ        $0x20, DX
+	SUBQ        $0x04, BX
+	JGT         loop8
 	VZEROUPPER
 	RET
 
-// func addPointsAVX2(sum *uint64, addend *uint64, twoD *uint64, lanes int)
-// Requires: AVX, AVX2
-TEXT ·addPointsAVX2(SB), $3648-32
+DATA constant4660000000000000<>+0(SB)/8, $0x4660000000000000
+DATA constant4660000000000000<>+8(SB)/8, $0x4660000000000000
+DATA constant4660000000000000<>+16(SB)/8, $0x4660000000000000
+DATA constant4660000000000000<>+24(SB)/8, $0x4660000000000000
+GLOBL constant4660000000000000<>(SB), RODATA|NOPTR, $32
+
+DATA constant4660000000000003<>+0(SB)/8, $0x4660000000000003
+DATA constant4660000000000003<>+8(SB)/8, $0x4660000000000003
+DATA constant4660000000000003<>+16(SB)/8, $0x4660000000000003
+DATA constant4660000000000003<>+24(SB)/8, $0x4660000000000003
+GLOBL constant4660000000000003<>(SB), RODATA|NOPTR, $32
+
+DATA constantabbfffffffffffc7<>+0(SB)/8, $0xabbfffffffffffc7
+DATA constantabbfffffffffffc7<>+8(SB)/8, $0xabbfffffffffffc7
+DATA constantabbfffffffffffc7<>+16(SB)/8, $0xabbfffffffffffc7
+DATA constantabbfffffffffffc7<>+24(SB)/8, $0xabbfffffffffffc7
+GLOBL constantabbfffffffffffc7<>(SB), RODATA|NOPTR, $32
+
+DATA constant5827ffffffffffd9<>+0(SB)/8, $0x5827ffffffffffd9
+DATA constant5827ffffffffffd9<>+8(SB)/8, $0x5827ffffffffffd9
+DATA constant5827ffffffffffd9<>+16(SB)/8, $0x5827ffffffffffd9
+DATA constant5827ffffffffffd9<>+24(SB)/8, $0x5827ffffffffffd9
+GLOBL constant5827ffffffffffd9<>(SB), RODATA|NOPTR, $32
+
+DATA constant48fffffffffffe2<>+0(SB)/8, $0x048fffffffffffe2
+DATA constant48fffffffffffe2<>+8(SB)/8, $0x048fffffffffffe2
+DATA constant48fffffffffffe2<>+16(SB)/8, $0x048fffffffffffe2
+DATA constant48fffffffffffe2<>+24(SB)/8, $0x048fffffffffffe2
+GLOBL constant48fffffffffffe2<>(SB), RODATA|NOPTR, $32
+
+DATA constantb0f7ffffffffffeb<>+0(SB)/8, $0xb0f7ffffffffffeb
+DATA constantb0f7ffffffffffeb<>+8(SB)/8, $0xb0f7ffffffffffeb
+DATA constantb0f7ffffffffffeb<>+16(SB)/8, $0xb0f7ffffffffffeb
+DATA constantb0f7ffffffffffeb<>+24(SB)/8, $0xb0f7ffffffffffeb
+GLOBL constantb0f7ffffffffffeb<>(SB), RODATA|NOPTR, $32
+
+DATA constant5d5ffffffffffff4<>+0(SB)/8, $0x5d5ffffffffffff4
+DATA constant5d5ffffffffffff4<>+8(SB)/8, $0x5d5ffffffffffff4
+DATA constant5d5ffffffffffff4<>+16(SB)/8, $0x5d5ffffffffffff4
+DATA constant5d5ffffffffffff4<>+24(SB)/8, $0x5d5ffffffffffff4
+GLOBL constant5d5ffffffffffff4<>(SB), RODATA|NOPTR, $32
+
+// func addPointsAVX2(sum *uint64, addend *uint64, twoD *uint64)
+// Requires: AVX, AVX2, FMA3
+TEXT ·addPointsAVX2(SB), $2144-24
 	LEAQ 1407(SP), AX
 	ANDQ $-64, AX
 	MOVQ AX, CX
@@ -958,6704 +1102,3556 @@ TEXT ·addPointsAVX2(SB), $3648-32
 	MOVQ sum+0(FP), AX
 	MOVQ addend+8(FP), DX
 	MOVQ twoD+16(FP), BX
-	MOVQ lanes+24(FP), SI
+	MOVQ $0x00000008, SI
 
 loop9:
-	VMOVDQU  960(DX), Y0
-	VMOVDQU  constant3ffffff<>+0(SB), Y1
-	VPAND    Y1, Y0, Y2
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  1024(DX), Y3
-	VPAND    Y3, Y1, Y4
-	VPSRLQ   $0x1a, Y3, Y3
-	VMOVDQU  1088(DX), Y5
-	VPAND    Y5, Y1, Y6
-	VPSRLQ   $0x1a, Y5, Y5
-	VMOVDQU  1152(DX), Y7
-	VPAND    Y7, Y1, Y8
-	VPSRLQ   $0x1a, Y7, Y7
-	VMOVDQU  1216(DX), Y9
-	VPAND    Y9, Y1, Y10
-	VPSRLQ   $0x1a, Y9, Y9
-	VMOVDQU  (BX), Y11
-	VPAND    Y11, Y1, Y12
-	VPSRLQ   $0x1a, Y11, Y11
-	VPMULUDQ Y2, Y12, Y13
-	VPMULUDQ Y4, Y12, Y14
-	VPMULUDQ Y6, Y12, Y15
-	VMOVDQU  Y9, (CX)
-	VPMULUDQ Y8, Y12, Y9
-	VMOVDQU  Y12, 32(CX)
-	VPMULUDQ Y10, Y12, Y12
-	VMOVDQU  Y7, 64(CX)
-	VMOVDQU  128(BX), Y7
-	VMOVDQU  Y5, 96(CX)
-	VPAND    Y7, Y1, Y5
-	VPSRLQ   $0x1a, Y7, Y7
-	VMOVDQU  Y7, 128(CX)
-	VPMULUDQ Y2, Y5, Y7
-	VPADDQ   Y14, Y7, Y7
-	VPMULUDQ Y4, Y5, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ Y6, Y5, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ Y8, Y5, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ constant13<>+0(SB), Y5, Y15
-	VPMULUDQ Y10, Y15, Y15
-	VPADDQ   Y13, Y15, Y13
-	VMOVDQU  256(BX), Y15
-	VMOVDQU  Y5, 160(CX)
-	VPAND    Y15, Y1, Y5
-	VPSRLQ   $0x1a, Y15, Y15
-	VMOVDQU  Y15, 192(CX)
-	VPMULUDQ Y2, Y5, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y4, Y5, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ Y6, Y5, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ constant13<>+0(SB), Y5, Y15
-	VMOVDQU  Y5, 224(CX)
-	VPMULUDQ Y8, Y15, Y5
-	VPADDQ   Y13, Y5, Y5
-	VPMULUDQ Y10, Y15, Y13
-	VPADDQ   Y7, Y13, Y7
-	VMOVDQU  384(BX), Y13
-	VPAND    Y13, Y1, Y15
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  Y13, 256(CX)
-	VPMULUDQ Y2, Y15, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ Y4, Y15, Y13
-	VPADDQ   Y12, Y13, Y12
-	VPMULUDQ constant13<>+0(SB), Y15, Y13
-	VMOVDQU  Y15, 288(CX)
-	VPMULUDQ Y6, Y13, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ Y8, Y13, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y10, Y13, Y13
-	VPADDQ   Y14, Y13, Y13
-	VMOVDQU  512(BX), Y14
-	VPAND    Y14, Y1, Y15
-	VPSRLQ   $0x1a, Y14, Y14
-	VPMULUDQ Y2, Y15, Y1
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ constant13<>+0(SB), Y15, Y12
-	VMOVDQU  Y1, 320(CX)
-	VPMULUDQ Y4, Y12, Y1
-	VPADDQ   Y5, Y1, Y1
-	VPMULUDQ Y6, Y12, Y5
-	VPADDQ   Y7, Y5, Y5
-	VPMULUDQ Y8, Y12, Y7
-	VPADDQ   Y13, Y7, Y7
-	VPMULUDQ Y10, Y12, Y12
-	VPADDQ   Y9, Y12, Y9
-	VPMULUDQ Y0, Y11, Y12
-	VPMULUDQ Y3, Y11, Y13
-	VMOVDQU  Y9, 352(CX)
-	VPMULUDQ 96(CX), Y11, Y9
-	VMOVDQU  Y7, 384(CX)
-	VPMULUDQ 64(CX), Y11, Y7
-	VMOVDQU  Y5, 416(CX)
-	VPMULUDQ (CX), Y11, Y5
-	VMOVDQU  Y1, 448(CX)
-	VMOVDQU  128(CX), Y1
-	VMOVDQU  Y15, 480(CX)
-	VPMULUDQ Y1, Y0, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y3, Y1, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ 96(CX), Y1, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ 64(CX), Y1, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ constant13<>+0(SB), Y1, Y15
-	VPMULUDQ (CX), Y15, Y15
-	VPADDQ   Y12, Y15, Y12
-	VMOVDQU  192(CX), Y15
-	VPMULUDQ Y15, Y0, Y1
-	VPADDQ   Y9, Y1, Y1
-	VPMULUDQ Y3, Y15, Y9
-	VPADDQ   Y7, Y9, Y7
-	VPMULUDQ 96(CX), Y15, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPMULUDQ constant13<>+0(SB), Y15, Y9
-	VPMULUDQ 64(CX), Y9, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ (CX), Y9, Y9
-	VPADDQ   Y13, Y9, Y9
-	VMOVDQU  256(CX), Y13
-	VPMULUDQ Y13, Y0, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y3, Y13, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ constant13<>+0(SB), Y13, Y15
-	VPMULUDQ 96(CX), Y15, Y13
-	VPADDQ   Y12, Y13, Y12
-	VPMULUDQ 64(CX), Y15, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ (CX), Y15, Y13
-	VPADDQ   Y1, Y13, Y1
-	VPMULUDQ Y0, Y14, Y13
-	VPADDQ   Y5, Y13, Y5
-	VPMULUDQ constant13<>+0(SB), Y14, Y13
-	VPMULUDQ Y3, Y13, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 96(CX), Y13, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ 64(CX), Y13, Y15
-	VPADDQ   Y1, Y15, Y1
-	VPMULUDQ (CX), Y13, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPADDQ   Y2, Y0, Y0
-	VPADDQ   Y4, Y3, Y2
-	VPADDQ   96(CX), Y6, Y3
-	VPADDQ   64(CX), Y8, Y4
-	VPADDQ   (CX), Y10, Y6
-	VPADDQ   32(CX), Y11, Y8
-	VPMULUDQ Y0, Y8, Y10
-	VPMULUDQ Y2, Y8, Y11
-	VPMULUDQ Y3, Y8, Y13
-	VPMULUDQ Y4, Y8, Y15
-	VPMULUDQ Y6, Y8, Y8
-	VMOVDQU  Y7, (CX)
-	VMOVDQU  128(CX), Y7
-	VPADDQ   160(CX), Y7, Y7
-	VMOVDQU  Y1, 32(CX)
-	VPMULUDQ Y0, Y7, Y1
-	VPADDQ   Y11, Y1, Y1
-	VPMULUDQ Y2, Y7, Y11
-	VPADDQ   Y13, Y11, Y11
-	VPMULUDQ Y3, Y7, Y13
-	VPADDQ   Y15, Y13, Y13
-	VPMULUDQ Y4, Y7, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y10, Y7, Y7
-	VMOVDQU  192(CX), Y10
-	VPADDQ   224(CX), Y10, Y10
-	VPMULUDQ Y0, Y10, Y15
-	VPADDQ   Y11, Y15, Y11
-	VPMULUDQ Y2, Y10, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y3, Y10, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPMULUDQ Y4, Y10, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y6, Y10, Y10
-	VPADDQ   Y1, Y10, Y1
-	VMOVDQU  256(CX), Y10
-	VPADDQ   288(CX), Y10, Y10
-	VPMULUDQ Y0, Y10, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y2, Y10, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPMULUDQ Y3, Y10, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y4, Y10, Y15
-	VPADDQ   Y1, Y15, Y1
-	VPMULUDQ Y6, Y10, Y10
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   480(CX), Y14, Y11
-	VPMULUDQ Y0, Y11, Y0
-	VPADDQ   Y8, Y0, Y0
-	VPMULUDQ constant13<>+0(SB), Y11, Y8
-	VPMULUDQ Y2, Y8, Y2
-	VPADDQ   Y7, Y2, Y2
-	VPMULUDQ Y3, Y8, Y3
-	VPADDQ   Y1, Y3, Y1
-	VPMULUDQ Y4, Y8, Y3
-	VPADDQ   Y10, Y3, Y3
-	VPMULUDQ Y6, Y8, Y4
-	VPADDQ   Y13, Y4, Y4
-	VPADDQ   Y5, Y5, Y6
-	VPADDQ   448(CX), Y6, Y7
-	VPADDQ   Y6, Y6, Y8
-	VPADDQ   Y7, Y8, Y7
-	VPSLLQ   $0x04, Y6, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPADDQ   448(CX), Y12, Y7
-	VPSUBQ   Y7, Y2, Y2
-	VPADDQ   Y12, Y12, Y7
-	VMOVDQU  416(CX), Y8
-	VPADDQ   Y8, Y7, Y7
-	VPADDQ   Y8, Y9, Y8
-	VPSUBQ   Y8, Y1, Y1
-	VPADDQ   Y9, Y9, Y8
-	VMOVDQU  384(CX), Y9
-	VPADDQ   Y9, Y8, Y8
-	VMOVDQU  32(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSUBQ   Y9, Y3, Y3
-	VPADDQ   Y10, Y10, Y9
-	VMOVDQU  352(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  (CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPSUBQ   Y10, Y4, Y4
-	VPADDQ   Y11, Y11, Y10
-	VMOVDQU  320(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y11, Y5, Y5
-	VPSUBQ   Y5, Y0, Y0
-	VPSRLQ   $0x1a, Y6, Y5
-	VPAND    constant3ffffff<>+0(SB), Y6, Y6
-	VPADDQ   Y2, Y5, Y2
-	VPSRLQ   $0x19, Y3, Y5
-	VMOVDQU  constant1ffffff<>+0(SB), Y11
-	VPAND    Y11, Y3, Y3
-	VPADDQ   Y9, Y5, Y5
-	VPSRLQ   $0x19, Y2, Y9
-	VPAND    Y2, Y11, Y2
-	VPADDQ   Y7, Y9, Y7
-	VPSRLQ   $0x1a, Y5, Y9
-	VMOVDQU  constant3ffffff<>+0(SB), Y12
-	VPAND    Y12, Y5, Y5
-	VPADDQ   Y4, Y9, Y4
-	VPSRLQ   $0x1a, Y7, Y9
-	VPAND    Y7, Y12, Y7
-	VPADDQ   Y1, Y9, Y1
-	VPSRLQ   $0x19, Y4, Y9
-	VPAND    Y4, Y11, Y4
-	VPADDQ   Y10, Y9, Y9
-	VPSRLQ   $0x19, Y1, Y10
-	VPAND    Y1, Y11, Y1
-	VPADDQ   Y8, Y10, Y8
-	VPSRLQ   $0x1a, Y9, Y10
-	VPAND    Y9, Y12, Y9
-	VPADDQ   Y0, Y10, Y0
-	VPSRLQ   $0x1a, Y8, Y10
-	VPAND    Y8, Y12, Y8
-	VPADDQ   Y3, Y10, Y3
-	VPSRLQ   $0x19, Y0, Y10
-	VPAND    Y0, Y11, Y0
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPSRLQ   $0x19, Y3, Y10
-	VPAND    Y3, Y11, Y3
-	VPADDQ   Y5, Y10, Y5
-	VPSRLQ   $0x1a, Y6, Y10
-	VPAND    Y6, Y12, Y6
-	VPADDQ   Y2, Y10, Y2
-	VMOVDQU  (DX), Y10
-	VPAND    Y10, Y12, Y13
-	VPSRLQ   $0x1a, Y10, Y10
-	VMOVDQU  64(DX), Y14
-	VPAND    Y14, Y12, Y15
-	VPSRLQ   $0x1a, Y14, Y14
-	VMOVDQU  Y0, (CX)
-	VMOVDQU  128(DX), Y0
-	VMOVDQU  Y4, 32(CX)
-	VPAND    Y0, Y12, Y4
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y3, 64(CX)
-	VMOVDQU  192(DX), Y3
-	VMOVDQU  Y1, 96(CX)
-	VPAND    Y3, Y12, Y1
-	VPSRLQ   $0x1a, Y3, Y3
-	VMOVDQU  Y2, 128(CX)
-	VMOVDQU  256(DX), Y2
-	VMOVDQU  Y9, 160(CX)
-	VPAND    Y2, Y12, Y9
-	VPSRLQ   $0x1a, Y2, Y2
-	VMOVDQU  Y5, 192(CX)
-	VMOVDQU  (AX), Y5
-	VMOVDQU  Y8, 224(CX)
-	VPAND    Y5, Y12, Y8
-	VPSRLQ   $0x1a, Y5, Y5
-	VMOVDQU  Y7, 256(CX)
-	VPMULUDQ Y13, Y8, Y7
-	VMOVDQU  Y6, 288(CX)
-	VPMULUDQ Y15, Y8, Y6
-	VPMULUDQ Y4, Y8, Y11
-	VMOVDQU  Y2, 320(CX)
-	VPMULUDQ Y1, Y8, Y2
-	VMOVDQU  Y8, 352(CX)
-	VPMULUDQ Y9, Y8, Y8
-	VMOVDQU  Y3, 384(CX)
-	VMOVDQU  64(AX), Y3
-	VMOVDQU  Y0, 416(CX)
-	VPAND    Y3, Y12, Y0
-	VPSRLQ   $0x1a, Y3, Y3
-	VMOVDQU  Y3, 448(CX)
-	VPMULUDQ Y13, Y0, Y3
-	VPADDQ   Y6, Y3, Y3
-	VPMULUDQ Y15, Y0, Y6
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ Y4, Y0, Y11
-	VPADDQ   Y2, Y11, Y2
-	VPMULUDQ Y1, Y0, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ constant13<>+0(SB), Y0, Y11
-	VPMULUDQ Y9, Y11, Y11
-	VPADDQ   Y7, Y11, Y7
-	VMOVDQU  128(AX), Y11
-	VMOVDQU  Y0, 480(CX)
-	VPAND    Y11, Y12, Y0
-	VPSRLQ   $0x1a, Y11, Y11
-	VMOVDQU  Y11, 512(CX)
-	VPMULUDQ Y13, Y0, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPMULUDQ Y15, Y0, Y11
-	VPADDQ   Y2, Y11, Y2
-	VPMULUDQ Y4, Y0, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ constant13<>+0(SB), Y0, Y11
-	VMOVDQU  Y0, 544(CX)
-	VPMULUDQ Y1, Y11, Y0
-	VPADDQ   Y7, Y0, Y0
-	VPMULUDQ Y9, Y11, Y7
-	VPADDQ   Y3, Y7, Y3
-	VMOVDQU  192(AX), Y7
-	VPAND    Y7, Y12, Y11
-	VPSRLQ   $0x1a, Y7, Y7
-	VMOVDQU  Y7, 576(CX)
-	VPMULUDQ Y13, Y11, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ Y15, Y11, Y7
-	VPADDQ   Y8, Y7, Y7
-	VPMULUDQ constant13<>+0(SB), Y11, Y8
-	VMOVDQU  Y11, 608(CX)
-	VPMULUDQ Y4, Y8, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ Y1, Y8, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ Y9, Y8, Y8
-	VPADDQ   Y6, Y8, Y6
-	VMOVDQU  256(AX), Y8
-	VPAND    Y8, Y12, Y11
-	VPSRLQ   $0x1a, Y8, Y8
-	VPMULUDQ Y13, Y11, Y12
-	VPADDQ   Y7, Y12, Y7
-	VPMULUDQ constant13<>+0(SB), Y11, Y12
-	VMOVDQU  Y7, 640(CX)
-	VPMULUDQ Y15, Y12, Y7
-	VPADDQ   Y0, Y7, Y0
-	VPMULUDQ Y4, Y12, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ Y1, Y12, Y7
-	VPADDQ   Y6, Y7, Y6
-	VPMULUDQ Y9, Y12, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ Y10, Y5, Y7
-	VPMULUDQ Y14, Y5, Y12
-	VMOVDQU  Y2, 672(CX)
-	VPMULUDQ 416(CX), Y5, Y2
-	VMOVDQU  Y6, 704(CX)
-	VPMULUDQ 384(CX), Y5, Y6
-	VMOVDQU  Y3, 736(CX)
-	VPMULUDQ 320(CX), Y5, Y3
-	VMOVDQU  Y0, 768(CX)
-	VMOVDQU  448(CX), Y0
-	VMOVDQU  Y11, 800(CX)
-	VPMULUDQ Y0, Y10, Y11
-	VPADDQ   Y12, Y11, Y11
-	VPMULUDQ Y14, Y0, Y12
-	VPADDQ   Y2, Y12, Y2
-	VPMULUDQ 416(CX), Y0, Y12
-	VPADDQ   Y6, Y12, Y6
-	VPMULUDQ 384(CX), Y0, Y12
-	VPADDQ   Y3, Y12, Y3
-	VPMULUDQ constant13<>+0(SB), Y0, Y12
-	VPMULUDQ 320(CX), Y12, Y12
-	VPADDQ   Y7, Y12, Y7
-	VMOVDQU  512(CX), Y12
-	VPMULUDQ Y12, Y10, Y0
-	VPADDQ   Y2, Y0, Y0
-	VPMULUDQ Y14, Y12, Y2
-	VPADDQ   Y6, Y2, Y2
-	VPMULUDQ 416(CX), Y12, Y6
-	VPADDQ   Y3, Y6, Y3
-	VPMULUDQ constant13<>+0(SB), Y12, Y6
-	VPMULUDQ 384(CX), Y6, Y12
-	VPADDQ   Y7, Y12, Y7
-	VPMULUDQ 320(CX), Y6, Y6
-	VPADDQ   Y11, Y6, Y6
-	VMOVDQU  576(CX), Y11
-	VPMULUDQ Y11, Y10, Y12
-	VPADDQ   Y2, Y12, Y2
-	VPMULUDQ Y14, Y11, Y12
-	VPADDQ   Y3, Y12, Y3
-	VPMULUDQ constant13<>+0(SB), Y11, Y12
-	VPMULUDQ 416(CX), Y12, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ 384(CX), Y12, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPMULUDQ 320(CX), Y12, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ Y10, Y8, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ constant13<>+0(SB), Y8, Y11
-	VPMULUDQ Y14, Y11, Y12
-	VPADDQ   Y7, Y12, Y7
-	VPMULUDQ 416(CX), Y11, Y12
-	VPADDQ   Y6, Y12, Y6
-	VPMULUDQ 384(CX), Y11, Y12
-	VPADDQ   Y0, Y12, Y0
-	VPMULUDQ 320(CX), Y11, Y11
-	VPADDQ   Y2, Y11, Y2
-	VPADDQ   Y13, Y10, Y10
-	VPADDQ   Y15, Y14, Y11
-	VPADDQ   416(CX), Y4, Y4
-	VPADDQ   384(CX), Y1, Y1
-	VPADDQ   320(CX), Y9, Y9
-	VPADDQ   352(CX), Y5, Y5
-	VPMULUDQ Y10, Y5, Y12
-	VPMULUDQ Y11, Y5, Y13
-	VPMULUDQ Y4, Y5, Y14
-	VPMULUDQ Y1, Y5, Y15
-	VPMULUDQ Y9, Y5, Y5
-	VMOVDQU  Y2, 320(CX)
-	VMOVDQU  448(CX), Y2
-	VPADDQ   480(CX), Y2, Y2
-	VMOVDQU  Y0, 352(CX)
-	VPMULUDQ Y10, Y2, Y0
-	VPADDQ   Y13, Y0, Y0
-	VPMULUDQ Y11, Y2, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ Y4, Y2, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ Y1, Y2, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ constant13<>+0(SB), Y2, Y2
-	VPMULUDQ Y9, Y2, Y2
-	VPADDQ   Y12, Y2, Y2
-	VMOVDQU  512(CX), Y12
-	VPADDQ   544(CX), Y12, Y12
-	VPMULUDQ Y10, Y12, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y11, Y12, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y4, Y12, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ constant13<>+0(SB), Y12, Y12
-	VPMULUDQ Y1, Y12, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ Y9, Y12, Y12
-	VPADDQ   Y0, Y12, Y0
-	VMOVDQU  576(CX), Y12
-	VPADDQ   608(CX), Y12, Y12
-	VPMULUDQ Y10, Y12, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y11, Y12, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ constant13<>+0(SB), Y12, Y12
-	VPMULUDQ Y4, Y12, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ Y1, Y12, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ Y9, Y12, Y12
-	VPADDQ   Y13, Y12, Y12
-	VPADDQ   800(CX), Y8, Y8
-	VPMULUDQ Y10, Y8, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ constant13<>+0(SB), Y8, Y8
-	VPMULUDQ Y11, Y8, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ Y4, Y8, Y4
-	VPADDQ   Y0, Y4, Y0
-	VPMULUDQ Y1, Y8, Y1
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ Y9, Y8, Y4
-	VPADDQ   Y14, Y4, Y4
-	VPADDQ   Y3, Y3, Y8
-	VPADDQ   768(CX), Y8, Y9
-	VPADDQ   Y8, Y8, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPSLLQ   $0x04, Y8, Y8
-	VPADDQ   Y9, Y8, Y8
-	VPADDQ   768(CX), Y7, Y9
-	VPSUBQ   Y9, Y2, Y2
-	VPADDQ   Y7, Y7, Y7
-	VMOVDQU  736(CX), Y9
-	VPADDQ   Y9, Y7, Y7
-	VPADDQ   Y9, Y6, Y9
-	VPSUBQ   Y9, Y0, Y0
-	VPADDQ   Y6, Y6, Y6
-	VMOVDQU  704(CX), Y9
-	VPADDQ   Y9, Y6, Y6
-	VMOVDQU  352(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSUBQ   Y9, Y1, Y1
-	VPADDQ   Y10, Y10, Y9
-	VMOVDQU  672(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  320(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPSUBQ   Y10, Y4, Y4
-	VPADDQ   Y11, Y11, Y10
-	VMOVDQU  640(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y11, Y3, Y3
-	VPSUBQ   Y3, Y5, Y3
-	VMOVDQU  320(DX), Y5
-	VMOVDQU  constant3ffffff<>+0(SB), Y11
-	VPAND    Y11, Y5, Y12
-	VPSRLQ   $0x1a, Y5, Y5
-	VMOVDQU  384(DX), Y13
-	VPAND    Y13, Y11, Y14
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  448(DX), Y15
-	VMOVDQU  Y3, 320(CX)
-	VPAND    Y15, Y11, Y3
-	VPSRLQ   $0x1a, Y15, Y15
-	VMOVDQU  Y10, 352(CX)
-	VMOVDQU  512(DX), Y10
-	VMOVDQU  Y4, 384(CX)
-	VPAND    Y10, Y11, Y4
-	VPSRLQ   $0x1a, Y10, Y10
-	VMOVDQU  Y9, 416(CX)
-	VMOVDQU  576(DX), Y9
-	VMOVDQU  Y1, 448(CX)
-	VPAND    Y9, Y11, Y1
-	VPSRLQ   $0x1a, Y9, Y9
-	VMOVDQU  Y6, 480(CX)
-	VMOVDQU  320(AX), Y6
-	VMOVDQU  Y0, 512(CX)
-	VPAND    Y6, Y11, Y0
-	VPSRLQ   $0x1a, Y6, Y6
-	VMOVDQU  Y7, 544(CX)
-	VPMULUDQ Y12, Y0, Y7
-	VMOVDQU  Y2, 576(CX)
-	VPMULUDQ Y14, Y0, Y2
-	VMOVDQU  Y8, 608(CX)
-	VPMULUDQ Y3, Y0, Y8
-	VMOVDQU  Y9, 640(CX)
-	VPMULUDQ Y4, Y0, Y9
-	VMOVDQU  Y0, 672(CX)
-	VPMULUDQ Y1, Y0, Y0
-	VMOVDQU  Y10, 704(CX)
-	VMOVDQU  384(AX), Y10
-	VMOVDQU  Y15, 736(CX)
-	VPAND    Y10, Y11, Y15
-	VPSRLQ   $0x1a, Y10, Y10
-	VMOVDQU  Y10, 768(CX)
-	VPMULUDQ Y12, Y15, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ Y14, Y15, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPMULUDQ Y3, Y15, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y4, Y15, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ constant13<>+0(SB), Y15, Y10
-	VPMULUDQ Y1, Y10, Y10
-	VPADDQ   Y7, Y10, Y7
-	VMOVDQU  448(AX), Y10
-	VMOVDQU  Y15, 800(CX)
-	VPAND    Y10, Y11, Y15
-	VPSRLQ   $0x1a, Y10, Y10
-	VMOVDQU  Y10, 832(CX)
-	VPMULUDQ Y12, Y15, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPMULUDQ Y14, Y15, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y3, Y15, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ constant13<>+0(SB), Y15, Y10
-	VMOVDQU  Y15, 864(CX)
-	VPMULUDQ Y4, Y10, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y1, Y10, Y10
-	VPADDQ   Y2, Y10, Y2
-	VMOVDQU  512(AX), Y10
-	VPAND    Y10, Y11, Y15
-	VPSRLQ   $0x1a, Y10, Y10
-	VMOVDQU  Y10, 896(CX)
-	VPMULUDQ Y12, Y15, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y14, Y15, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ constant13<>+0(SB), Y15, Y10
-	VMOVDQU  Y15, 928(CX)
-	VPMULUDQ Y3, Y10, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y4, Y10, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ Y1, Y10, Y10
-	VPADDQ   Y8, Y10, Y8
-	VMOVDQU  576(AX), Y10
-	VPAND    Y10, Y11, Y15
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ Y12, Y15, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ constant13<>+0(SB), Y15, Y11
-	VMOVDQU  Y0, 960(CX)
-	VPMULUDQ Y14, Y11, Y0
-	VPADDQ   Y7, Y0, Y0
-	VPMULUDQ Y3, Y11, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ Y4, Y11, Y7
-	VPADDQ   Y8, Y7, Y7
-	VPMULUDQ Y1, Y11, Y8
-	VPADDQ   Y9, Y8, Y8
-	VPMULUDQ Y5, Y6, Y9
-	VPMULUDQ Y13, Y6, Y11
-	VMOVDQU  Y8, 992(CX)
-	VPMULUDQ 736(CX), Y6, Y8
-	VMOVDQU  Y7, 1024(CX)
-	VPMULUDQ 704(CX), Y6, Y7
-	VMOVDQU  Y2, 1056(CX)
-	VPMULUDQ 640(CX), Y6, Y2
-	VMOVDQU  Y0, 1088(CX)
-	VMOVDQU  768(CX), Y0
-	VMOVDQU  Y15, 1120(CX)
-	VPMULUDQ Y0, Y5, Y15
-	VPADDQ   Y11, Y15, Y11
-	VPMULUDQ Y13, Y0, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ 736(CX), Y0, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ 704(CX), Y0, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ constant13<>+0(SB), Y0, Y15
-	VPMULUDQ 640(CX), Y15, Y15
-	VPADDQ   Y9, Y15, Y9
-	VMOVDQU  832(CX), Y15
-	VPMULUDQ Y15, Y5, Y0
-	VPADDQ   Y8, Y0, Y0
-	VPMULUDQ Y13, Y15, Y8
-	VPADDQ   Y7, Y8, Y7
-	VPMULUDQ 736(CX), Y15, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ constant13<>+0(SB), Y15, Y8
-	VPMULUDQ 704(CX), Y8, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ 640(CX), Y8, Y8
-	VPADDQ   Y11, Y8, Y8
-	VMOVDQU  896(CX), Y11
-	VPMULUDQ Y11, Y5, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y13, Y11, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ constant13<>+0(SB), Y11, Y15
-	VPMULUDQ 736(CX), Y15, Y11
-	VPADDQ   Y9, Y11, Y9
-	VPMULUDQ 704(CX), Y15, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ 640(CX), Y15, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ Y5, Y10, Y11
-	VPADDQ   Y2, Y11, Y2
-	VPMULUDQ constant13<>+0(SB), Y10, Y11
-	VPMULUDQ Y13, Y11, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ 736(CX), Y11, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ 704(CX), Y11, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ 640(CX), Y11, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPADDQ   Y12, Y5, Y5
-	VPADDQ   Y14, Y13, Y11
-	VPADDQ   736(CX), Y3, Y3
-	VPADDQ   704(CX), Y4, Y4
-	VPADDQ   640(CX), Y1, Y1
-	VPADDQ   672(CX), Y6, Y6
-	VPMULUDQ Y5, Y6, Y12
-	VPMULUDQ Y11, Y6, Y13
-	VPMULUDQ Y3, Y6, Y14
-	VPMULUDQ Y4, Y6, Y15
-	VPMULUDQ Y1, Y6, Y6
-	VMOVDQU  Y7, 640(CX)
-	VMOVDQU  768(CX), Y7
-	VPADDQ   800(CX), Y7, Y7
-	VMOVDQU  Y0, 672(CX)
-	VPMULUDQ Y5, Y7, Y0
-	VPADDQ   Y13, Y0, Y0
-	VPMULUDQ Y11, Y7, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ Y3, Y7, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ Y4, Y7, Y15
-	VPADDQ   Y6, Y15, Y6
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPMULUDQ Y1, Y7, Y7
-	VPADDQ   Y12, Y7, Y7
-	VMOVDQU  832(CX), Y12
-	VPADDQ   864(CX), Y12, Y12
-	VPMULUDQ Y5, Y12, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y11, Y12, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y3, Y12, Y15
-	VPADDQ   Y6, Y15, Y6
-	VPMULUDQ constant13<>+0(SB), Y12, Y12
-	VPMULUDQ Y4, Y12, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y1, Y12, Y12
-	VPADDQ   Y0, Y12, Y0
-	VMOVDQU  896(CX), Y12
-	VPADDQ   928(CX), Y12, Y12
-	VPMULUDQ Y5, Y12, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y11, Y12, Y15
-	VPADDQ   Y6, Y15, Y6
-	VPMULUDQ constant13<>+0(SB), Y12, Y12
-	VPMULUDQ Y3, Y12, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y4, Y12, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ Y1, Y12, Y12
-	VPADDQ   Y13, Y12, Y12
-	VPADDQ   1120(CX), Y10, Y10
-	VPMULUDQ Y5, Y10, Y5
-	VPADDQ   Y6, Y5, Y5
-	VPMULUDQ constant13<>+0(SB), Y10, Y6
-	VPMULUDQ Y11, Y6, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPMULUDQ Y3, Y6, Y3
-	VPADDQ   Y0, Y3, Y0
-	VPMULUDQ Y4, Y6, Y3
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ Y1, Y6, Y1
-	VPADDQ   Y14, Y1, Y1
-	VPADDQ   Y2, Y2, Y4
-	VPADDQ   1088(CX), Y4, Y6
-	VPADDQ   Y4, Y4, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPSLLQ   $0x04, Y4, Y4
-	VPADDQ   Y6, Y4, Y4
-	VPADDQ   1088(CX), Y9, Y6
-	VPSUBQ   Y6, Y7, Y6
-	VPADDQ   Y9, Y9, Y7
-	VMOVDQU  1056(CX), Y9
-	VPADDQ   Y9, Y7, Y7
-	VPADDQ   Y9, Y8, Y9
-	VPSUBQ   Y9, Y0, Y0
-	VPADDQ   Y8, Y8, Y8
-	VMOVDQU  1024(CX), Y9
-	VPADDQ   Y9, Y8, Y8
-	VMOVDQU  672(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSUBQ   Y9, Y3, Y3
-	VPADDQ   Y10, Y10, Y9
-	VMOVDQU  992(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  640(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPSUBQ   Y10, Y1, Y1
-	VPADDQ   Y11, Y11, Y10
-	VMOVDQU  960(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y11, Y2, Y2
-	VPSUBQ   Y2, Y5, Y2
-	VPADDQ   constant1fffff6800000000<>+0(SB), Y4, Y5
-	VPSUBQ   608(CX), Y5, Y5
-	VMOVDQU  constantffffff800000000<>+0(SB), Y11
-	VPADDQ   Y11, Y6, Y12
-	VPSUBQ   576(CX), Y12, Y12
-	VMOVDQU  constant1ffffff800000000<>+0(SB), Y13
-	VPADDQ   Y13, Y7, Y14
-	VPSUBQ   544(CX), Y14, Y14
-	VPADDQ   Y11, Y0, Y15
-	VPSUBQ   512(CX), Y15, Y15
-	VMOVDQU  Y8, 640(CX)
-	VPADDQ   Y13, Y8, Y8
-	VPSUBQ   480(CX), Y8, Y8
-	VMOVDQU  Y3, 672(CX)
-	VPADDQ   Y11, Y3, Y3
-	VPSUBQ   448(CX), Y3, Y3
-	VMOVDQU  Y9, 704(CX)
-	VPADDQ   Y13, Y9, Y9
-	VPSUBQ   416(CX), Y9, Y9
-	VMOVDQU  Y1, 736(CX)
-	VPADDQ   Y11, Y1, Y1
-	VPSUBQ   384(CX), Y1, Y1
-	VPADDQ   Y13, Y10, Y13
-	VPSUBQ   352(CX), Y13, Y13
-	VPADDQ   Y11, Y2, Y11
-	VPSUBQ   320(CX), Y11, Y11
-	VMOVDQU  Y2, 768(CX)
-	VPSRLQ   $0x1a, Y5, Y2
-	VPAND    constant3ffffff<>+0(SB), Y5, Y5
-	VPADDQ   Y12, Y2, Y2
-	VPSRLQ   $0x19, Y3, Y12
-	VMOVDQU  Y10, 800(CX)
-	VMOVDQU  constant1ffffff<>+0(SB), Y10
-	VPAND    Y10, Y3, Y3
-	VPADDQ   Y9, Y12, Y9
-	VPSRLQ   $0x19, Y2, Y12
-	VPAND    Y2, Y10, Y2
-	VPADDQ   Y14, Y12, Y12
-	VPSRLQ   $0x1a, Y9, Y14
-	VMOVDQU  Y0, 832(CX)
-	VMOVDQU  constant3ffffff<>+0(SB), Y0
-	VPAND    Y0, Y9, Y9
-	VPADDQ   Y1, Y14, Y1
-	VPSRLQ   $0x1a, Y12, Y14
-	VPAND    Y12, Y0, Y12
-	VPADDQ   Y15, Y14, Y14
-	VPSRLQ   $0x19, Y1, Y15
-	VPAND    Y1, Y10, Y1
-	VPADDQ   Y13, Y15, Y13
-	VPSRLQ   $0x19, Y14, Y15
-	VPAND    Y14, Y10, Y14
-	VPADDQ   Y8, Y15, Y8
-	VPSRLQ   $0x1a, Y13, Y15
-	VPAND    Y13, Y0, Y13
-	VPADDQ   Y11, Y15, Y11
-	VPSRLQ   $0x1a, Y8, Y15
-	VPAND    Y8, Y0, Y8
-	VPADDQ   Y3, Y15, Y3
-	VPSRLQ   $0x19, Y11, Y15
-	VPAND    Y11, Y10, Y11
-	VPADDQ   Y5, Y15, Y5
-	VMOVDQU  Y11, 864(CX)
-	VPADDQ   Y15, Y15, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPSLLQ   $0x04, Y15, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPSRLQ   $0x19, Y3, Y11
-	VPAND    Y3, Y10, Y3
-	VPADDQ   Y9, Y11, Y9
-	VPSRLQ   $0x1a, Y5, Y11
-	VPAND    Y5, Y0, Y5
-	VPADDQ   Y2, Y11, Y2
-	VPADDQ   608(CX), Y4, Y4
-	VPADDQ   576(CX), Y6, Y6
-	VPADDQ   544(CX), Y7, Y7
-	VMOVDQU  512(CX), Y11
-	VPADDQ   832(CX), Y11, Y11
-	VMOVDQU  480(CX), Y15
-	VPADDQ   640(CX), Y15, Y15
-	VMOVDQU  Y1, 480(CX)
-	VMOVDQU  448(CX), Y1
-	VPADDQ   672(CX), Y1, Y1
-	VMOVDQU  Y3, 448(CX)
-	VMOVDQU  416(CX), Y3
-	VPADDQ   704(CX), Y3, Y3
-	VMOVDQU  Y14, 416(CX)
-	VMOVDQU  384(CX), Y14
-	VPADDQ   736(CX), Y14, Y14
-	VMOVDQU  Y2, 384(CX)
-	VMOVDQU  352(CX), Y2
-	VPADDQ   800(CX), Y2, Y2
-	VMOVDQU  Y13, 352(CX)
-	VMOVDQU  320(CX), Y13
-	VPADDQ   768(CX), Y13, Y13
-	VMOVDQU  Y9, 320(CX)
-	VPSRLQ   $0x1a, Y4, Y9
-	VPAND    Y4, Y0, Y4
-	VPADDQ   Y6, Y9, Y6
-	VPSRLQ   $0x19, Y1, Y9
-	VPAND    Y1, Y10, Y1
-	VPADDQ   Y3, Y9, Y3
-	VPSRLQ   $0x19, Y6, Y9
-	VPAND    Y6, Y10, Y6
-	VPADDQ   Y7, Y9, Y7
-	VPSRLQ   $0x1a, Y3, Y9
-	VPAND    Y3, Y0, Y3
-	VPADDQ   Y14, Y9, Y9
-	VPSRLQ   $0x1a, Y7, Y14
-	VPAND    Y7, Y0, Y7
-	VPADDQ   Y11, Y14, Y11
-	VPSRLQ   $0x19, Y9, Y14
-	VPAND    Y9, Y10, Y9
-	VPADDQ   Y2, Y14, Y2
-	VPSRLQ   $0x19, Y11, Y14
-	VPAND    Y11, Y10, Y11
-	VPADDQ   Y15, Y14, Y14
-	VPSRLQ   $0x1a, Y2, Y15
-	VPAND    Y2, Y0, Y2
-	VPADDQ   Y13, Y15, Y13
-	VPSRLQ   $0x1a, Y14, Y15
-	VPAND    Y14, Y0, Y14
-	VPADDQ   Y1, Y15, Y1
-	VPSRLQ   $0x19, Y13, Y15
-	VPAND    Y13, Y10, Y13
-	VPMULUDQ constant13<>+0(SB), Y15, Y15
-	VPADDQ   Y4, Y15, Y4
-	VPSRLQ   $0x19, Y1, Y15
-	VPAND    Y1, Y10, Y1
-	VPADDQ   Y3, Y15, Y3
-	VPSRLQ   $0x1a, Y4, Y15
-	VPAND    Y4, Y0, Y4
-	VPADDQ   Y6, Y15, Y6
-	VMOVDQU  960(AX), Y15
-	VMOVDQU  Y13, 512(CX)
-	VPAND    Y15, Y0, Y13
-	VPSRLQ   $0x1a, Y15, Y15
-	VMOVDQU  Y9, 544(CX)
-	VPMULUDQ 288(CX), Y13, Y9
-	VMOVDQU  Y1, 576(CX)
-	VPMULUDQ 256(CX), Y13, Y1
-	VMOVDQU  Y11, 608(CX)
-	VPMULUDQ 224(CX), Y13, Y11
-	VMOVDQU  Y6, 640(CX)
-	VPMULUDQ 192(CX), Y13, Y6
-	VMOVDQU  Y2, 672(CX)
-	VPMULUDQ 160(CX), Y13, Y2
-	VMOVDQU  Y3, 704(CX)
-	VMOVDQU  1024(AX), Y3
-	VMOVDQU  Y14, 736(CX)
-	VPAND    Y3, Y0, Y14
-	VPSRLQ   $0x1a, Y3, Y3
-	VMOVDQU  Y7, 768(CX)
-	VPMULUDQ 288(CX), Y14, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPMULUDQ 256(CX), Y14, Y7
-	VPADDQ   Y11, Y7, Y7
-	VPMULUDQ 224(CX), Y14, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPMULUDQ 192(CX), Y14, Y11
-	VPADDQ   Y2, Y11, Y2
-	VPMULUDQ constant13<>+0(SB), Y14, Y11
-	VPMULUDQ 160(CX), Y11, Y11
-	VPADDQ   Y9, Y11, Y9
-	VMOVDQU  1088(AX), Y11
-	VMOVDQU  Y8, 800(CX)
-	VPAND    Y11, Y0, Y8
-	VPSRLQ   $0x1a, Y11, Y11
-	VMOVDQU  Y12, 832(CX)
-	VPMULUDQ 288(CX), Y8, Y12
-	VPADDQ   Y7, Y12, Y7
-	VPMULUDQ 256(CX), Y8, Y12
-	VPADDQ   Y6, Y12, Y6
-	VPMULUDQ 224(CX), Y8, Y12
-	VPADDQ   Y2, Y12, Y2
-	VPMULUDQ constant13<>+0(SB), Y8, Y12
-	VMOVDQU  Y4, 896(CX)
-	VPMULUDQ 192(CX), Y12, Y4
-	VPADDQ   Y9, Y4, Y4
-	VPMULUDQ 160(CX), Y12, Y9
-	VPADDQ   Y1, Y9, Y1
-	VMOVDQU  1152(AX), Y9
-	VPAND    Y9, Y0, Y12
-	VPSRLQ   $0x1a, Y9, Y9
-	VMOVDQU  Y5, 928(CX)
-	VPMULUDQ 288(CX), Y12, Y5
-	VPADDQ   Y6, Y5, Y5
-	VPMULUDQ 256(CX), Y12, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ constant13<>+0(SB), Y12, Y6
-	VPMULUDQ 224(CX), Y6, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ 192(CX), Y6, Y10
-	VPADDQ   Y1, Y10, Y1
-	VPMULUDQ 160(CX), Y6, Y6
-	VPADDQ   Y7, Y6, Y6
-	VMOVDQU  1216(AX), Y7
-	VPAND    Y7, Y0, Y10
-	VPSRLQ   $0x1a, Y7, Y7
-	VPMULUDQ 288(CX), Y10, Y0
-	VPADDQ   Y2, Y0, Y0
-	VPMULUDQ constant13<>+0(SB), Y10, Y2
-	VMOVDQU  Y0, 960(CX)
-	VPMULUDQ 256(CX), Y2, Y0
-	VPADDQ   Y4, Y0, Y0
-	VPMULUDQ 224(CX), Y2, Y4
-	VPADDQ   Y1, Y4, Y1
-	VPMULUDQ 192(CX), Y2, Y4
-	VPADDQ   Y6, Y4, Y4
-	VPMULUDQ 160(CX), Y2, Y2
-	VPADDQ   Y5, Y2, Y2
-	VPMULUDQ 128(CX), Y15, Y5
-	VPMULUDQ 96(CX), Y15, Y6
-	VMOVDQU  Y2, 992(CX)
-	VPMULUDQ 64(CX), Y15, Y2
-	VMOVDQU  Y4, 1024(CX)
-	VPMULUDQ 32(CX), Y15, Y4
-	VMOVDQU  Y1, 1056(CX)
-	VPMULUDQ (CX), Y15, Y1
-	VMOVDQU  Y0, 1088(CX)
-	VPMULUDQ 128(CX), Y3, Y0
-	VPADDQ   Y6, Y0, Y0
-	VPMULUDQ 96(CX), Y3, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ 64(CX), Y3, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ 32(CX), Y3, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ constant13<>+0(SB), Y3, Y6
-	VPMULUDQ (CX), Y6, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPMULUDQ 128(CX), Y11, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ 96(CX), Y11, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ 64(CX), Y11, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ constant13<>+0(SB), Y11, Y6
-	VMOVDQU  Y10, 1120(CX)
-	VPMULUDQ 32(CX), Y6, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ (CX), Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPMULUDQ 128(CX), Y9, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ 96(CX), Y9, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ constant13<>+0(SB), Y9, Y6
-	VPMULUDQ 64(CX), Y6, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ 32(CX), Y6, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ (CX), Y6, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ 128(CX), Y7, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ constant13<>+0(SB), Y7, Y6
-	VPMULUDQ 96(CX), Y6, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ 64(CX), Y6, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ 32(CX), Y6, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ (CX), Y6, Y6
-	VPADDQ   Y4, Y6, Y4
-	VMOVDQU  128(CX), Y6
-	VPADDQ   288(CX), Y6, Y6
-	VMOVDQU  96(CX), Y10
-	VPADDQ   256(CX), Y10, Y10
-	VMOVDQU  Y4, 96(CX)
-	VMOVDQU  64(CX), Y4
-	VPADDQ   224(CX), Y4, Y4
-	VMOVDQU  Y2, 64(CX)
-	VMOVDQU  32(CX), Y2
-	VPADDQ   192(CX), Y2, Y2
-	VMOVDQU  Y0, 32(CX)
-	VMOVDQU  (CX), Y0
-	VPADDQ   160(CX), Y0, Y0
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y6, Y13, Y15
-	VMOVDQU  Y5, (CX)
-	VPMULUDQ Y10, Y13, Y5
-	VMOVDQU  Y1, 128(CX)
-	VPMULUDQ Y4, Y13, Y1
-	VMOVDQU  Y7, 160(CX)
-	VPMULUDQ Y2, Y13, Y7
-	VPMULUDQ Y0, Y13, Y13
-	VPADDQ   Y14, Y3, Y3
-	VPMULUDQ Y6, Y3, Y14
-	VPADDQ   Y5, Y14, Y5
-	VPMULUDQ Y10, Y3, Y14
-	VPADDQ   Y1, Y14, Y1
-	VPMULUDQ Y4, Y3, Y14
-	VPADDQ   Y7, Y14, Y7
-	VPMULUDQ Y2, Y3, Y14
-	VPADDQ   Y13, Y14, Y13
-	VPMULUDQ constant13<>+0(SB), Y3, Y3
-	VPMULUDQ Y0, Y3, Y3
-	VPADDQ   Y15, Y3, Y3
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ Y6, Y8, Y11
-	VPADDQ   Y1, Y11, Y1
-	VPMULUDQ Y10, Y8, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ Y4, Y8, Y11
-	VPADDQ   Y13, Y11, Y11
-	VPMULUDQ constant13<>+0(SB), Y8, Y8
-	VPMULUDQ Y2, Y8, Y13
-	VPADDQ   Y3, Y13, Y3
-	VPMULUDQ Y0, Y8, Y8
-	VPADDQ   Y5, Y8, Y5
-	VPADDQ   Y12, Y9, Y8
-	VPMULUDQ Y6, Y8, Y9
-	VPADDQ   Y7, Y9, Y7
-	VPMULUDQ Y10, Y8, Y9
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ constant13<>+0(SB), Y8, Y8
-	VPMULUDQ Y4, Y8, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ Y2, Y8, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPMULUDQ Y0, Y8, Y8
-	VPADDQ   Y1, Y8, Y1
-	VMOVDQU  160(CX), Y8
-	VPADDQ   1120(CX), Y8, Y8
-	VPMULUDQ Y6, Y8, Y6
-	VPADDQ   Y9, Y6, Y6
-	VPMULUDQ constant13<>+0(SB), Y8, Y8
-	VPMULUDQ Y10, Y8, Y9
-	VPADDQ   Y3, Y9, Y3
-	VPMULUDQ Y4, Y8, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ Y2, Y8, Y2
-	VPADDQ   Y1, Y2, Y1
-	VPMULUDQ Y0, Y8, Y0
-	VPADDQ   Y7, Y0, Y0
-	VMOVDQU  128(CX), Y2
-	VPADDQ   Y2, Y2, Y5
-	VPADDQ   1088(CX), Y5, Y7
-	VPADDQ   Y5, Y5, Y8
-	VPADDQ   Y7, Y8, Y7
-	VPSLLQ   $0x04, Y5, Y5
-	VPADDQ   Y7, Y5, Y5
-	VMOVDQU  (CX), Y7
-	VPADDQ   1088(CX), Y7, Y8
-	VPSUBQ   Y8, Y3, Y3
-	VPADDQ   Y7, Y7, Y7
-	VMOVDQU  1056(CX), Y8
-	VPADDQ   Y8, Y7, Y7
-	VMOVDQU  32(CX), Y9
-	VPADDQ   Y9, Y8, Y8
-	VPSUBQ   Y8, Y4, Y4
-	VPADDQ   Y9, Y9, Y8
-	VMOVDQU  1024(CX), Y9
-	VPADDQ   Y9, Y8, Y8
-	VMOVDQU  64(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSUBQ   Y9, Y1, Y1
-	VPADDQ   Y10, Y10, Y9
-	VMOVDQU  992(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  96(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPSUBQ   Y10, Y0, Y0
-	VPADDQ   Y11, Y11, Y10
-	VMOVDQU  960(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y11, Y2, Y2
-	VPSUBQ   Y2, Y6, Y2
-	VMOVDQU  640(AX), Y6
-	VMOVDQU  constant3ffffff<>+0(SB), Y11
-	VPAND    Y11, Y6, Y12
-	VPSRLQ   $0x1a, Y6, Y6
-	VMOVDQU  704(AX), Y13
-	VPAND    Y13, Y11, Y14
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  768(AX), Y15
-	VMOVDQU  Y2, (CX)
-	VPAND    Y15, Y11, Y2
-	VPSRLQ   $0x1a, Y15, Y15
-	VMOVDQU  Y10, 32(CX)
-	VMOVDQU  832(AX), Y10
-	VMOVDQU  Y0, 64(CX)
-	VPAND    Y10, Y11, Y0
-	VPSRLQ   $0x1a, Y10, Y10
-	VMOVDQU  Y9, 96(CX)
-	VMOVDQU  896(AX), Y9
-	VMOVDQU  Y1, 128(CX)
-	VPAND    Y9, Y11, Y1
-	VPSRLQ   $0x1a, Y9, Y9
-	VMOVDQU  Y8, 160(CX)
-	VMOVDQU  640(DX), Y8
-	VMOVDQU  Y4, 192(CX)
-	VPAND    Y8, Y11, Y4
-	VPSRLQ   $0x1a, Y8, Y8
-	VMOVDQU  Y7, 224(CX)
-	VPMULUDQ Y12, Y4, Y7
-	VMOVDQU  Y3, 256(CX)
-	VPMULUDQ Y14, Y4, Y3
-	VMOVDQU  Y5, 288(CX)
-	VPMULUDQ Y2, Y4, Y5
-	VMOVDQU  Y9, 960(CX)
-	VPMULUDQ Y0, Y4, Y9
-	VMOVDQU  Y4, 992(CX)
-	VPMULUDQ Y1, Y4, Y4
-	VMOVDQU  Y10, 1024(CX)
-	VMOVDQU  704(DX), Y10
-	VMOVDQU  Y15, 1056(CX)
-	VPAND    Y10, Y11, Y15
-	VPSRLQ   $0x1a, Y10, Y10
-	VMOVDQU  Y10, 1088(CX)
-	VPMULUDQ Y12, Y15, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPMULUDQ Y14, Y15, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ Y2, Y15, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y0, Y15, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ constant13<>+0(SB), Y15, Y10
-	VPMULUDQ Y1, Y10, Y10
-	VPADDQ   Y7, Y10, Y7
-	VMOVDQU  768(DX), Y10
-	VMOVDQU  Y15, 1120(CX)
-	VPAND    Y10, Y11, Y15
-	VPSRLQ   $0x1a, Y10, Y10
-	VMOVDQU  Y10, 1152(CX)
-	VPMULUDQ Y12, Y15, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ Y14, Y15, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y2, Y15, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ constant13<>+0(SB), Y15, Y10
-	VMOVDQU  Y15, 1184(CX)
-	VPMULUDQ Y0, Y10, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y1, Y10, Y10
-	VPADDQ   Y3, Y10, Y3
-	VMOVDQU  832(DX), Y10
-	VPAND    Y10, Y11, Y15
-	VPSRLQ   $0x1a, Y10, Y10
-	VMOVDQU  Y10, 1216(CX)
-	VPMULUDQ Y12, Y15, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y14, Y15, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ constant13<>+0(SB), Y15, Y10
-	VMOVDQU  Y15, 1248(CX)
-	VPMULUDQ Y2, Y10, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y0, Y10, Y15
-	VPADDQ   Y3, Y15, Y3
-	VPMULUDQ Y1, Y10, Y10
-	VPADDQ   Y5, Y10, Y5
-	VMOVDQU  896(DX), Y10
-	VPAND    Y10, Y11, Y15
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ Y12, Y15, Y11
-	VPADDQ   Y4, Y11, Y4
-	VPMULUDQ constant13<>+0(SB), Y15, Y11
-	VMOVDQU  Y4, 1280(CX)
-	VPMULUDQ Y14, Y11, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPMULUDQ Y2, Y11, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ Y0, Y11, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPMULUDQ Y1, Y11, Y7
-	VPADDQ   Y9, Y7, Y7
-	VPMULUDQ Y6, Y8, Y9
-	VPMULUDQ Y13, Y8, Y11
-	VMOVDQU  Y7, 1312(CX)
-	VPMULUDQ 1056(CX), Y8, Y7
-	VMOVDQU  Y5, 1344(CX)
-	VPMULUDQ 1024(CX), Y8, Y5
-	VMOVDQU  Y3, 1376(CX)
-	VPMULUDQ 960(CX), Y8, Y3
-	VMOVDQU  Y4, 1408(CX)
-	VMOVDQU  1088(CX), Y4
-	VMOVDQU  Y15, 1440(CX)
-	VPMULUDQ Y4, Y6, Y15
-	VPADDQ   Y11, Y15, Y11
-	VPMULUDQ Y13, Y4, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ 1056(CX), Y4, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ 1024(CX), Y4, Y15
-	VPADDQ   Y3, Y15, Y3
-	VPMULUDQ constant13<>+0(SB), Y4, Y15
-	VPMULUDQ 960(CX), Y15, Y15
-	VPADDQ   Y9, Y15, Y9
-	VMOVDQU  1152(CX), Y15
-	VPMULUDQ Y15, Y6, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPMULUDQ Y13, Y15, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPMULUDQ 1056(CX), Y15, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ constant13<>+0(SB), Y15, Y7
-	VPMULUDQ 1024(CX), Y7, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ 960(CX), Y7, Y7
-	VPADDQ   Y11, Y7, Y7
-	VMOVDQU  1216(CX), Y11
-	VPMULUDQ Y11, Y6, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ Y13, Y11, Y15
-	VPADDQ   Y3, Y15, Y3
-	VPMULUDQ constant13<>+0(SB), Y11, Y15
-	VPMULUDQ 1056(CX), Y15, Y11
-	VPADDQ   Y9, Y11, Y9
-	VPMULUDQ 1024(CX), Y15, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ 960(CX), Y15, Y11
-	VPADDQ   Y4, Y11, Y4
-	VPMULUDQ Y6, Y10, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ constant13<>+0(SB), Y10, Y11
-	VPMULUDQ Y13, Y11, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ 1056(CX), Y11, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ 1024(CX), Y11, Y15
-	VPADDQ   Y4, Y15, Y4
-	VPMULUDQ 960(CX), Y11, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPADDQ   Y12, Y6, Y6
-	VPADDQ   Y14, Y13, Y11
-	VPADDQ   1056(CX), Y2, Y2
-	VPADDQ   1024(CX), Y0, Y0
-	VPADDQ   960(CX), Y1, Y1
-	VPADDQ   992(CX), Y8, Y8
-	VPMULUDQ Y6, Y8, Y12
-	VPMULUDQ Y11, Y8, Y13
-	VPMULUDQ Y2, Y8, Y14
-	VPMULUDQ Y0, Y8, Y15
-	VPMULUDQ Y1, Y8, Y8
-	VMOVDQU  Y5, 960(CX)
-	VMOVDQU  1088(CX), Y5
-	VPADDQ   1120(CX), Y5, Y5
-	VMOVDQU  Y4, 992(CX)
-	VPMULUDQ Y6, Y5, Y4
-	VPADDQ   Y13, Y4, Y4
-	VPMULUDQ Y11, Y5, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ Y2, Y5, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ Y0, Y5, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y5, Y5
-	VPMULUDQ Y1, Y5, Y5
-	VPADDQ   Y12, Y5, Y5
-	VMOVDQU  1152(CX), Y12
-	VPADDQ   1184(CX), Y12, Y12
-	VPMULUDQ Y6, Y12, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y11, Y12, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y2, Y12, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y12, Y12
-	VPMULUDQ Y0, Y12, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ Y1, Y12, Y12
-	VPADDQ   Y4, Y12, Y4
-	VMOVDQU  1216(CX), Y12
-	VPADDQ   1248(CX), Y12, Y12
-	VPMULUDQ Y6, Y12, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y11, Y12, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y12, Y12
-	VPMULUDQ Y2, Y12, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ Y0, Y12, Y15
-	VPADDQ   Y4, Y15, Y4
-	VPMULUDQ Y1, Y12, Y12
-	VPADDQ   Y13, Y12, Y12
-	VPADDQ   1440(CX), Y10, Y10
-	VPMULUDQ Y6, Y10, Y6
-	VPADDQ   Y8, Y6, Y6
-	VPMULUDQ constant13<>+0(SB), Y10, Y8
-	VPMULUDQ Y11, Y8, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ Y2, Y8, Y2
-	VPADDQ   Y4, Y2, Y2
-	VPMULUDQ Y0, Y8, Y0
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ Y1, Y8, Y1
-	VPADDQ   Y14, Y1, Y1
-	VPADDQ   Y3, Y3, Y4
-	VPADDQ   1408(CX), Y4, Y8
-	VPADDQ   Y4, Y4, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPSLLQ   $0x04, Y4, Y4
-	VPADDQ   Y8, Y4, Y4
-	VPADDQ   1408(CX), Y9, Y8
-	VPSUBQ   Y8, Y5, Y5
-	VPADDQ   Y9, Y9, Y8
-	VMOVDQU  1376(CX), Y9
-	VPADDQ   Y9, Y8, Y8
-	VPADDQ   Y9, Y7, Y9
-	VPSUBQ   Y9, Y2, Y2
-	VPADDQ   Y7, Y7, Y7
-	VMOVDQU  1344(CX), Y9
-	VPADDQ   Y9, Y7, Y7
-	VMOVDQU  992(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSUBQ   Y9, Y0, Y0
-	VPADDQ   Y10, Y10, Y9
-	VMOVDQU  1312(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  960(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPSUBQ   Y10, Y1, Y1
-	VPADDQ   Y11, Y11, Y10
-	VMOVDQU  1280(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y11, Y3, Y3
-	VPSUBQ   Y3, Y6, Y3
-	VPADDQ   Y4, Y4, Y4
-	VPADDQ   Y5, Y5, Y5
-	VPADDQ   Y8, Y8, Y6
-	VPADDQ   Y2, Y2, Y2
-	VPADDQ   Y7, Y7, Y7
-	VPADDQ   Y0, Y0, Y0
-	VPADDQ   Y9, Y9, Y8
-	VPADDQ   Y1, Y1, Y1
-	VPADDQ   Y10, Y10, Y9
-	VPADDQ   Y3, Y3, Y3
-	VPADDQ   constantfffffb400000000<>+0(SB), Y4, Y10
-	VPSUBQ   288(CX), Y10, Y10
-	VMOVDQU  constant7fffffc00000000<>+0(SB), Y11
-	VPADDQ   Y11, Y5, Y12
-	VPSUBQ   256(CX), Y12, Y12
-	VMOVDQU  constantffffffc00000000<>+0(SB), Y13
-	VPADDQ   Y13, Y6, Y14
-	VPSUBQ   224(CX), Y14, Y14
-	VPADDQ   Y11, Y2, Y15
-	VPSUBQ   192(CX), Y15, Y15
-	VMOVDQU  Y7, 960(CX)
-	VPADDQ   Y13, Y7, Y7
-	VPSUBQ   160(CX), Y7, Y7
-	VMOVDQU  Y0, 992(CX)
-	VPADDQ   Y11, Y0, Y0
-	VPSUBQ   128(CX), Y0, Y0
-	VMOVDQU  Y8, 1024(CX)
-	VPADDQ   Y13, Y8, Y8
-	VPSUBQ   96(CX), Y8, Y8
-	VMOVDQU  Y1, 1056(CX)
-	VPADDQ   Y11, Y1, Y1
-	VPSUBQ   64(CX), Y1, Y1
-	VPADDQ   Y13, Y9, Y13
-	VPSUBQ   32(CX), Y13, Y13
-	VPADDQ   Y11, Y3, Y11
-	VPSUBQ   (CX), Y11, Y11
-	VMOVDQU  Y3, 1088(CX)
-	VPSRLQ   $0x1a, Y10, Y3
-	VPAND    constant3ffffff<>+0(SB), Y10, Y10
-	VPADDQ   Y12, Y3, Y3
-	VPSRLQ   $0x19, Y0, Y12
-	VMOVDQU  Y9, 1120(CX)
-	VMOVDQU  constant1ffffff<>+0(SB), Y9
-	VPAND    Y9, Y0, Y0
-	VPADDQ   Y8, Y12, Y8
-	VPSRLQ   $0x19, Y3, Y12
-	VPAND    Y3, Y9, Y3
-	VPADDQ   Y14, Y12, Y12
-	VPSRLQ   $0x1a, Y8, Y14
-	VMOVDQU  Y2, 1152(CX)
-	VMOVDQU  constant3ffffff<>+0(SB), Y2
-	VPAND    Y2, Y8, Y8
-	VPADDQ   Y1, Y14, Y1
-	VPSRLQ   $0x1a, Y12, Y14
-	VPAND    Y12, Y2, Y12
-	VPADDQ   Y15, Y14, Y14
-	VPSRLQ   $0x19, Y1, Y15
-	VPAND    Y1, Y9, Y1
-	VPADDQ   Y13, Y15, Y13
-	VPSRLQ   $0x19, Y14, Y15
-	VPAND    Y14, Y9, Y14
-	VPADDQ   Y7, Y15, Y7
-	VPSRLQ   $0x1a, Y13, Y15
-	VPAND    Y13, Y2, Y13
-	VPADDQ   Y11, Y15, Y11
-	VPSRLQ   $0x1a, Y7, Y15
-	VPAND    Y7, Y2, Y7
-	VPADDQ   Y0, Y15, Y0
-	VPSRLQ   $0x19, Y11, Y15
-	VPAND    Y11, Y9, Y11
-	VPADDQ   Y10, Y15, Y10
-	VMOVDQU  Y11, 1184(CX)
-	VPADDQ   Y15, Y15, Y11
-	VPADDQ   Y10, Y11, Y10
-	VPSLLQ   $0x04, Y15, Y11
-	VPADDQ   Y10, Y11, Y10
-	VPSRLQ   $0x19, Y0, Y11
-	VPAND    Y0, Y9, Y0
-	VPADDQ   Y8, Y11, Y8
-	VPSRLQ   $0x1a, Y10, Y11
-	VPAND    Y10, Y2, Y10
-	VPADDQ   Y3, Y11, Y3
-	VPADDQ   288(CX), Y4, Y4
-	VPADDQ   256(CX), Y5, Y5
-	VPADDQ   224(CX), Y6, Y6
-	VMOVDQU  192(CX), Y11
-	VPADDQ   1152(CX), Y11, Y11
-	VMOVDQU  160(CX), Y15
-	VPADDQ   960(CX), Y15, Y15
-	VMOVDQU  Y1, 160(CX)
-	VMOVDQU  128(CX), Y1
-	VPADDQ   992(CX), Y1, Y1
-	VMOVDQU  Y0, 128(CX)
-	VMOVDQU  96(CX), Y0
-	VPADDQ   1024(CX), Y0, Y0
-	VMOVDQU  Y14, 96(CX)
-	VMOVDQU  64(CX), Y14
-	VPADDQ   1056(CX), Y14, Y14
-	VMOVDQU  Y3, 64(CX)
-	VMOVDQU  32(CX), Y3
-	VPADDQ   1120(CX), Y3, Y3
-	VMOVDQU  Y13, 32(CX)
-	VMOVDQU  (CX), Y13
-	VPADDQ   1088(CX), Y13, Y13
-	VMOVDQU  Y8, (CX)
-	VPSRLQ   $0x1a, Y4, Y8
-	VPAND    Y4, Y2, Y4
-	VPADDQ   Y5, Y8, Y5
-	VPSRLQ   $0x19, Y1, Y8
-	VPAND    Y1, Y9, Y1
-	VPADDQ   Y0, Y8, Y0
-	VPSRLQ   $0x19, Y5, Y8
-	VPAND    Y5, Y9, Y5
-	VPADDQ   Y6, Y8, Y6
-	VPSRLQ   $0x1a, Y0, Y8
-	VPAND    Y0, Y2, Y0
-	VPADDQ   Y14, Y8, Y8
-	VPSRLQ   $0x1a, Y6, Y14
-	VPAND    Y6, Y2, Y6
-	VPADDQ   Y11, Y14, Y11
-	VPSRLQ   $0x19, Y8, Y14
-	VPAND    Y8, Y9, Y8
-	VPADDQ   Y3, Y14, Y3
-	VPSRLQ   $0x19, Y11, Y14
-	VPAND    Y11, Y9, Y11
-	VPADDQ   Y15, Y14, Y14
-	VPSRLQ   $0x1a, Y3, Y15
-	VPAND    Y3, Y2, Y3
-	VPADDQ   Y13, Y15, Y13
-	VPSRLQ   $0x1a, Y14, Y15
-	VPAND    Y14, Y2, Y14
-	VPADDQ   Y1, Y15, Y1
-	VPSRLQ   $0x19, Y13, Y15
-	VPAND    Y13, Y9, Y13
-	VPMULUDQ constant13<>+0(SB), Y15, Y15
-	VPADDQ   Y4, Y15, Y4
-	VPSRLQ   $0x19, Y1, Y15
-	VPAND    Y1, Y9, Y1
-	VPADDQ   Y0, Y15, Y0
-	VPSRLQ   $0x1a, Y4, Y15
-	VPAND    Y4, Y2, Y2
-	VPADDQ   Y5, Y15, Y4
-	VMOVDQU  896(CX), Y5
-	VPMULUDQ 928(CX), Y5, Y15
-	VMOVDQU  Y7, 192(CX)
-	VPMULUDQ 832(CX), Y5, Y7
-	VMOVDQU  Y12, 224(CX)
-	VPMULUDQ 800(CX), Y5, Y12
-	VMOVDQU  Y10, 256(CX)
-	VPMULUDQ 320(CX), Y5, Y10
-	VMOVDQU  Y13, 288(CX)
-	VPMULUDQ 352(CX), Y5, Y13
-	VMOVDQU  Y8, 960(CX)
-	VMOVDQU  768(CX), Y8
-	VMOVDQU  Y1, 992(CX)
-	VPMULUDQ 928(CX), Y8, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPMULUDQ 832(CX), Y8, Y7
-	VPADDQ   Y12, Y7, Y7
-	VPMULUDQ 800(CX), Y8, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPMULUDQ 320(CX), Y8, Y12
-	VPADDQ   Y13, Y12, Y12
-	VPMULUDQ constant13<>+0(SB), Y8, Y13
-	VMOVDQU  Y11, 1024(CX)
-	VPMULUDQ 352(CX), Y13, Y11
-	VPADDQ   Y15, Y11, Y11
-	VMOVDQU  736(CX), Y15
-	VMOVDQU  Y4, 1056(CX)
-	VPMULUDQ 928(CX), Y15, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPMULUDQ 832(CX), Y15, Y7
-	VPADDQ   Y10, Y7, Y7
-	VPMULUDQ 800(CX), Y15, Y10
-	VPADDQ   Y12, Y10, Y10
-	VPMULUDQ constant13<>+0(SB), Y15, Y12
-	VMOVDQU  Y13, 1088(CX)
-	VPMULUDQ 320(CX), Y12, Y13
-	VPADDQ   Y11, Y13, Y11
-	VPMULUDQ 352(CX), Y12, Y13
-	VPADDQ   Y1, Y13, Y1
-	VMOVDQU  704(CX), Y13
-	VMOVDQU  Y12, 1120(CX)
-	VPMULUDQ 928(CX), Y13, Y12
-	VPADDQ   Y7, Y12, Y7
-	VPMULUDQ 832(CX), Y13, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPMULUDQ constant13<>+0(SB), Y13, Y12
-	VMOVDQU  Y3, 1152(CX)
-	VPMULUDQ 800(CX), Y12, Y3
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 320(CX), Y12, Y11
-	VPADDQ   Y1, Y11, Y1
-	VPMULUDQ 352(CX), Y12, Y11
-	VPADDQ   Y4, Y11, Y4
-	VMOVDQU  672(CX), Y11
-	VMOVDQU  Y12, 1216(CX)
-	VPMULUDQ 928(CX), Y11, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPMULUDQ constant13<>+0(SB), Y11, Y12
-	VMOVDQU  Y0, 1248(CX)
-	VPMULUDQ 832(CX), Y12, Y0
-	VPADDQ   Y3, Y0, Y0
-	VPMULUDQ 800(CX), Y12, Y3
-	VPADDQ   Y1, Y3, Y1
-	VPMULUDQ 320(CX), Y12, Y3
-	VPADDQ   Y4, Y3, Y3
-	VPMULUDQ 352(CX), Y12, Y4
-	VPADDQ   Y7, Y4, Y4
-	VMOVDQU  640(CX), Y7
-	VMOVDQU  Y12, 1280(CX)
-	VPMULUDQ 384(CX), Y7, Y12
-	VMOVDQU  Y14, 1312(CX)
-	VPMULUDQ 416(CX), Y7, Y14
-	VMOVDQU  Y6, 1344(CX)
-	VPMULUDQ 448(CX), Y7, Y6
-	VMOVDQU  Y2, 1376(CX)
-	VPMULUDQ 480(CX), Y7, Y2
-	VPMULUDQ 864(CX), Y7, Y9
-	VMOVDQU  Y10, 1408(CX)
-	VMOVDQU  608(CX), Y10
-	VMOVDQU  Y4, 1440(CX)
-	VPMULUDQ 384(CX), Y10, Y4
-	VPADDQ   Y14, Y4, Y4
-	VPMULUDQ 416(CX), Y10, Y14
-	VPADDQ   Y6, Y14, Y6
-	VPMULUDQ 448(CX), Y10, Y14
-	VPADDQ   Y2, Y14, Y2
-	VPMULUDQ 480(CX), Y10, Y14
-	VPADDQ   Y9, Y14, Y9
-	VPMULUDQ constant13<>+0(SB), Y10, Y14
-	VMOVDQU  Y14, 1472(CX)
-	VPMULUDQ 864(CX), Y14, Y14
-	VPADDQ   Y12, Y14, Y12
-	VMOVDQU  576(CX), Y14
-	VMOVDQU  Y3, 1504(CX)
-	VPMULUDQ 384(CX), Y14, Y3
-	VPADDQ   Y6, Y3, Y3
-	VPMULUDQ 416(CX), Y14, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ 448(CX), Y14, Y6
-	VPADDQ   Y9, Y6, Y6
-	VPMULUDQ constant13<>+0(SB), Y14, Y9
-	VMOVDQU  Y1, 1536(CX)
-	VPMULUDQ 480(CX), Y9, Y1
-	VPADDQ   Y12, Y1, Y1
-	VPMULUDQ 864(CX), Y9, Y12
-	VPADDQ   Y4, Y12, Y4
-	VMOVDQU  544(CX), Y12
-	VMOVDQU  Y9, 1568(CX)
-	VPMULUDQ 384(CX), Y12, Y9
-	VPADDQ   Y2, Y9, Y2
-	VPMULUDQ 416(CX), Y12, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPMULUDQ constant13<>+0(SB), Y12, Y9
-	VMOVDQU  Y0, 1600(CX)
-	VPMULUDQ 448(CX), Y9, Y0
-	VPADDQ   Y1, Y0, Y0
-	VPMULUDQ 480(CX), Y9, Y1
-	VPADDQ   Y4, Y1, Y1
-	VPMULUDQ 864(CX), Y9, Y4
-	VPADDQ   Y3, Y4, Y3
-	VMOVDQU  512(CX), Y4
-	VMOVDQU  Y9, 1632(CX)
-	VPMULUDQ 384(CX), Y4, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPMULUDQ constant13<>+0(SB), Y4, Y9
-	VMOVDQU  Y6, 1664(CX)
-	VPMULUDQ 416(CX), Y9, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPMULUDQ 448(CX), Y9, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ 480(CX), Y9, Y6
-	VPADDQ   Y3, Y6, Y3
-	VPMULUDQ 864(CX), Y9, Y6
-	VPADDQ   Y2, Y6, Y2
-	VMOVDQU  928(CX), Y6
-	VPADDQ   384(CX), Y6, Y6
-	VMOVDQU  Y9, 1696(CX)
-	VMOVDQU  832(CX), Y9
-	VPADDQ   416(CX), Y9, Y9
-	VMOVDQU  Y2, 1728(CX)
-	VMOVDQU  800(CX), Y2
-	VPADDQ   448(CX), Y2, Y2
-	VMOVDQU  Y3, 1760(CX)
-	VMOVDQU  320(CX), Y3
-	VPADDQ   480(CX), Y3, Y3
-	VMOVDQU  Y1, 1792(CX)
-	VMOVDQU  352(CX), Y1
-	VPADDQ   864(CX), Y1, Y1
-	VPADDQ   Y5, Y7, Y7
-	VPMULUDQ Y6, Y7, Y5
-	VMOVDQU  Y0, 1824(CX)
-	VPMULUDQ Y9, Y7, Y0
-	VPMULUDQ Y2, Y7, Y4
-	VPMULUDQ Y3, Y7, Y11
-	VMOVDQU  Y7, 1856(CX)
-	VPMULUDQ Y1, Y7, Y7
-	VPADDQ   Y8, Y10, Y10
-	VPMULUDQ Y6, Y10, Y8
-	VPADDQ   Y0, Y8, Y0
-	VPMULUDQ Y9, Y10, Y8
-	VPADDQ   Y4, Y8, Y4
-	VPMULUDQ Y2, Y10, Y8
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ Y3, Y10, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ constant13<>+0(SB), Y10, Y11
-	VMOVDQU  Y11, 1888(CX)
-	VPMULUDQ Y1, Y11, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPADDQ   Y15, Y14, Y11
-	VMOVDQU  Y10, 1920(CX)
-	VPMULUDQ Y6, Y11, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ Y9, Y11, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPMULUDQ Y2, Y11, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPMULUDQ constant13<>+0(SB), Y11, Y10
-	VMOVDQU  Y11, 1952(CX)
-	VPMULUDQ Y3, Y10, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPMULUDQ Y1, Y10, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPADDQ   Y13, Y12, Y11
-	VMOVDQU  Y10, 1984(CX)
-	VPMULUDQ Y6, Y11, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPMULUDQ Y9, Y11, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPMULUDQ constant13<>+0(SB), Y11, Y10
-	VMOVDQU  Y11, 2016(CX)
-	VPMULUDQ Y2, Y10, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPMULUDQ Y3, Y10, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ Y1, Y10, Y11
-	VPADDQ   Y4, Y11, Y4
-	VMOVDQU  672(CX), Y11
-	VMOVDQU  Y10, 2048(CX)
-	VPADDQ   512(CX), Y11, Y10
-	VMOVDQU  Y6, 2080(CX)
-	VPMULUDQ Y6, Y10, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPMULUDQ constant13<>+0(SB), Y10, Y7
-	VMOVDQU  Y9, 2112(CX)
-	VPMULUDQ Y9, Y7, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPMULUDQ Y2, Y7, Y9
-	VPADDQ   Y0, Y9, Y0
-	VPMULUDQ Y3, Y7, Y9
-	VPADDQ   Y4, Y9, Y4
-	VPMULUDQ Y1, Y7, Y9
-	VPADDQ   Y8, Y9, Y8
-	VMOVDQU  1664(CX), Y9
-	VMOVDQU  Y1, 2144(CX)
-	VPADDQ   Y9, Y9, Y1
-	VMOVDQU  Y3, 2176(CX)
-	VPADDQ   1600(CX), Y1, Y3
-	VMOVDQU  Y2, 2208(CX)
-	VPADDQ   Y1, Y1, Y2
-	VPADDQ   Y3, Y2, Y2
-	VPSLLQ   $0x04, Y1, Y1
-	VPADDQ   Y2, Y1, Y1
-	VMOVDQU  1824(CX), Y2
-	VPADDQ   1600(CX), Y2, Y3
-	VPSUBQ   Y3, Y5, Y3
-	VPADDQ   Y2, Y2, Y2
-	VMOVDQU  1536(CX), Y5
-	VPADDQ   Y5, Y2, Y2
-	VMOVDQU  Y7, 1600(CX)
-	VMOVDQU  1792(CX), Y7
-	VPADDQ   Y7, Y5, Y5
-	VPSUBQ   Y5, Y0, Y0
-	VPADDQ   Y7, Y7, Y5
-	VMOVDQU  1504(CX), Y7
-	VPADDQ   Y7, Y5, Y5
-	VMOVDQU  Y10, 1536(CX)
-	VMOVDQU  1760(CX), Y10
-	VPADDQ   Y10, Y7, Y7
-	VPSUBQ   Y7, Y4, Y4
-	VPADDQ   Y10, Y10, Y7
-	VMOVDQU  1440(CX), Y10
-	VPADDQ   Y10, Y7, Y7
-	VMOVDQU  1728(CX), Y12
-	VPADDQ   Y12, Y10, Y10
-	VPSUBQ   Y10, Y8, Y8
-	VPADDQ   Y12, Y12, Y10
-	VMOVDQU  1408(CX), Y12
-	VPADDQ   Y12, Y10, Y10
-	VPADDQ   Y12, Y9, Y9
-	VPSUBQ   Y9, Y6, Y6
-	VPAND    constant1ffffff<>+0(SB), Y3, Y9
-	VPSLLQ   $0x1a, Y9, Y9
-	VPADDQ   Y1, Y9, Y1
-	VPSRLQ   $0x19, Y6, Y9
-	VPMULUDQ constant13<>+0(SB), Y9, Y9
-	VPADDQ   Y1, Y9, Y1
-	VPAND    constant1ffffff<>+0(SB), Y0, Y9
-	VPSLLQ   $0x1a, Y9, Y9
-	VPADDQ   Y2, Y9, Y2
-	VPSRLQ   $0x19, Y3, Y3
-	VPADDQ   Y2, Y3, Y2
-	VPAND    constant1ffffff<>+0(SB), Y4, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y5, Y3, Y3
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y3, Y0, Y0
-	VPAND    constant1ffffff<>+0(SB), Y8, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y7, Y3, Y3
-	VPSRLQ   $0x19, Y4, Y4
-	VPADDQ   Y3, Y4, Y3
-	VPAND    constant1ffffff<>+0(SB), Y6, Y4
-	VPSLLQ   $0x1a, Y4, Y4
-	VPADDQ   Y10, Y4, Y4
-	VPSRLQ   $0x19, Y8, Y5
-	VPADDQ   Y4, Y5, Y4
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y5
-	VPAND    Y5, Y1, Y6
-	VPSRLQ   $0x33, Y4, Y7
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPADDQ   Y6, Y7, Y6
-	VPAND    Y2, Y5, Y7
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    Y0, Y5, Y7
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y7, Y2, Y2
-	VPAND    Y3, Y5, Y7
-	VPSRLQ   $0x33, Y0, Y0
-	VPADDQ   Y7, Y0, Y0
-	VPAND    Y4, Y5, Y4
-	VPSRLQ   $0x33, Y3, Y3
-	VPADDQ   Y4, Y3, Y3
-	VMOVDQU  Y6, 960(AX)
-	VMOVDQU  Y1, 1024(AX)
-	VMOVDQU  Y2, 1088(AX)
-	VMOVDQU  Y0, 1152(AX)
-	VMOVDQU  Y3, 1216(AX)
-	VMOVDQU  896(CX), Y0
-	VPMULUDQ 1376(CX), Y0, Y1
-	VPMULUDQ 1344(CX), Y0, Y2
-	VPMULUDQ 1312(CX), Y0, Y3
-	VPMULUDQ 1248(CX), Y0, Y4
-	VPMULUDQ 1152(CX), Y0, Y0
-	VMOVDQU  768(CX), Y6
-	VPMULUDQ 1376(CX), Y6, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ 1344(CX), Y6, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ 1312(CX), Y6, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPMULUDQ 1248(CX), Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VMOVDQU  1152(CX), Y6
-	VPMULUDQ 1088(CX), Y6, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPMULUDQ 1376(CX), Y15, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ 1344(CX), Y15, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPMULUDQ 1312(CX), Y15, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1120(CX), Y7
-	VPMULUDQ 1248(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ 1376(CX), Y13, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPMULUDQ 1344(CX), Y13, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1216(CX), Y7
-	VPMULUDQ 1312(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 1248(CX), Y7, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ 1376(CX), Y11, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1280(CX), Y7
-	VPMULUDQ 1344(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 1312(CX), Y7, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ 1248(CX), Y7, Y8
-	VPADDQ   Y3, Y8, Y3
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y4, Y7, Y4
-	VMOVDQU  640(CX), Y7
-	VPMULUDQ 1056(CX), Y7, Y8
-	VPMULUDQ 1024(CX), Y7, Y9
-	VPMULUDQ 992(CX), Y7, Y10
-	VPMULUDQ 960(CX), Y7, Y11
-	VPMULUDQ 288(CX), Y7, Y7
-	VMOVDQU  608(CX), Y12
-	VPMULUDQ 1056(CX), Y12, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ 1024(CX), Y12, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 992(CX), Y12, Y13
-	VPADDQ   Y11, Y13, Y11
-	VPMULUDQ 960(CX), Y12, Y12
-	VPADDQ   Y7, Y12, Y7
-	VMOVDQU  288(CX), Y12
-	VPMULUDQ 1472(CX), Y12, Y13
-	VPADDQ   Y8, Y13, Y8
-	VPMULUDQ 1056(CX), Y14, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 1024(CX), Y14, Y13
-	VPADDQ   Y11, Y13, Y11
-	VPMULUDQ 992(CX), Y14, Y13
-	VPADDQ   Y7, Y13, Y7
-	VMOVDQU  1568(CX), Y13
-	VPMULUDQ 960(CX), Y13, Y14
-	VPADDQ   Y8, Y14, Y8
-	VPMULUDQ Y12, Y13, Y13
-	VPADDQ   Y9, Y13, Y9
-	VMOVDQU  544(CX), Y13
-	VPMULUDQ 1056(CX), Y13, Y14
-	VPADDQ   Y11, Y14, Y11
-	VPMULUDQ 1024(CX), Y13, Y13
-	VPADDQ   Y7, Y13, Y7
-	VMOVDQU  1632(CX), Y13
-	VPMULUDQ 992(CX), Y13, Y14
-	VPADDQ   Y8, Y14, Y8
-	VPMULUDQ 960(CX), Y13, Y14
-	VPADDQ   Y9, Y14, Y9
-	VPMULUDQ Y12, Y13, Y13
-	VPADDQ   Y10, Y13, Y10
-	VMOVDQU  1056(CX), Y13
-	VPMULUDQ 512(CX), Y13, Y14
-	VPADDQ   Y7, Y14, Y7
-	VMOVDQU  1696(CX), Y14
-	VPMULUDQ 1024(CX), Y14, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ 992(CX), Y14, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ 960(CX), Y14, Y15
-	VPADDQ   Y10, Y15, Y10
-	VPMULUDQ Y12, Y14, Y14
-	VPADDQ   Y11, Y14, Y11
-	VPADDQ   1376(CX), Y13, Y14
-	VMOVDQU  1344(CX), Y15
-	VPADDQ   1024(CX), Y15, Y13
-	VMOVDQU  1312(CX), Y15
-	VPADDQ   992(CX), Y15, Y15
-	VMOVDQU  1248(CX), Y5
-	VPADDQ   960(CX), Y5, Y5
-	VPADDQ   Y6, Y12, Y12
-	VMOVDQU  1856(CX), Y6
-	VMOVDQU  Y0, 512(CX)
-	VPMULUDQ Y6, Y14, Y0
-	VMOVDQU  Y11, 544(CX)
-	VPMULUDQ Y13, Y6, Y11
-	VMOVDQU  Y4, 576(CX)
-	VPMULUDQ Y15, Y6, Y4
-	VMOVDQU  Y10, 608(CX)
-	VPMULUDQ Y5, Y6, Y10
-	VPMULUDQ Y12, Y6, Y6
-	VMOVDQU  Y3, 640(CX)
-	VMOVDQU  1920(CX), Y3
-	VMOVDQU  Y9, 672(CX)
-	VPMULUDQ Y3, Y14, Y9
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ Y13, Y3, Y11
-	VPADDQ   Y4, Y11, Y4
-	VPMULUDQ Y15, Y3, Y11
-	VPADDQ   Y10, Y11, Y10
-	VPMULUDQ Y5, Y3, Y3
-	VPADDQ   Y6, Y3, Y3
-	VPMULUDQ 1888(CX), Y12, Y6
-	VPADDQ   Y0, Y6, Y0
-	VMOVDQU  1952(CX), Y6
-	VPMULUDQ Y6, Y14, Y11
-	VPADDQ   Y4, Y11, Y4
-	VPMULUDQ Y13, Y6, Y11
-	VPADDQ   Y10, Y11, Y10
-	VPMULUDQ Y15, Y6, Y6
-	VPADDQ   Y3, Y6, Y3
-	VMOVDQU  1984(CX), Y6
-	VPMULUDQ Y6, Y5, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ Y12, Y6, Y6
-	VPADDQ   Y9, Y6, Y6
-	VMOVDQU  2016(CX), Y9
-	VPMULUDQ Y9, Y14, Y11
-	VPADDQ   Y10, Y11, Y10
-	VPMULUDQ Y13, Y9, Y9
-	VPADDQ   Y3, Y9, Y3
-	VMOVDQU  2048(CX), Y9
-	VPMULUDQ Y9, Y15, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ Y5, Y9, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPMULUDQ Y12, Y9, Y9
-	VPADDQ   Y4, Y9, Y4
-	VPMULUDQ 1536(CX), Y14, Y9
-	VPADDQ   Y3, Y9, Y3
-	VMOVDQU  1600(CX), Y9
-	VPMULUDQ Y9, Y13, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ Y15, Y9, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPMULUDQ Y5, Y9, Y11
-	VPADDQ   Y4, Y11, Y4
-	VPMULUDQ Y12, Y9, Y9
-	VPADDQ   Y10, Y9, Y9
-	VPADDQ   Y7, Y7, Y10
-	VPADDQ   Y1, Y10, Y11
-	VMOVDQU  Y12, 704(CX)
-	VPADDQ   Y10, Y10, Y12
-	VPADDQ   Y11, Y12, Y11
-	VPSLLQ   $0x04, Y10, Y10
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y1, Y8, Y1
-	VPSUBQ   Y1, Y0, Y0
-	VPADDQ   Y8, Y8, Y1
-	VPADDQ   Y2, Y1, Y1
-	VMOVDQU  672(CX), Y8
-	VPADDQ   Y8, Y2, Y2
-	VPSUBQ   Y2, Y6, Y2
-	VPADDQ   Y8, Y8, Y6
-	VMOVDQU  640(CX), Y8
-	VPADDQ   Y8, Y6, Y6
-	VMOVDQU  608(CX), Y11
-	VPADDQ   Y11, Y8, Y8
-	VPSUBQ   Y8, Y4, Y4
-	VPADDQ   Y11, Y11, Y8
-	VMOVDQU  576(CX), Y11
-	VPADDQ   Y11, Y8, Y8
-	VMOVDQU  544(CX), Y12
-	VPADDQ   Y12, Y11, Y11
-	VPSUBQ   Y11, Y9, Y9
-	VPADDQ   Y12, Y12, Y11
-	VMOVDQU  512(CX), Y12
-	VPADDQ   Y12, Y11, Y11
-	VPADDQ   Y12, Y7, Y7
-	VPSUBQ   Y7, Y3, Y3
-	VMOVDQU  256(CX), Y7
-	VPMULUDQ 928(CX), Y7, Y12
-	VMOVDQU  Y5, 512(CX)
-	VPMULUDQ 832(CX), Y7, Y5
-	VMOVDQU  Y15, 544(CX)
-	VPMULUDQ 800(CX), Y7, Y15
-	VMOVDQU  Y13, 576(CX)
-	VPMULUDQ 320(CX), Y7, Y13
-	VMOVDQU  Y14, 608(CX)
-	VPMULUDQ 352(CX), Y7, Y14
-	VMOVDQU  Y3, 640(CX)
-	VMOVDQU  224(CX), Y3
-	VMOVDQU  Y11, 672(CX)
-	VPMULUDQ 928(CX), Y3, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPMULUDQ 832(CX), Y3, Y11
-	VPADDQ   Y15, Y11, Y11
-	VPMULUDQ 800(CX), Y3, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ 320(CX), Y3, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ constant13<>+0(SB), Y3, Y15
-	VMOVDQU  Y15, 736(CX)
-	VPMULUDQ 352(CX), Y15, Y15
-	VPADDQ   Y12, Y15, Y12
-	VMOVDQU  192(CX), Y15
-	VMOVDQU  Y9, 768(CX)
-	VPMULUDQ 928(CX), Y15, Y9
-	VPADDQ   Y11, Y9, Y9
-	VPMULUDQ 832(CX), Y15, Y11
-	VPADDQ   Y13, Y11, Y11
-	VPMULUDQ 800(CX), Y15, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ constant13<>+0(SB), Y15, Y14
-	VMOVDQU  Y8, 896(CX)
-	VPMULUDQ 320(CX), Y14, Y8
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ 352(CX), Y14, Y12
-	VPADDQ   Y5, Y12, Y5
-	VMOVDQU  (CX), Y12
-	VMOVDQU  Y14, 1088(CX)
-	VPMULUDQ 928(CX), Y12, Y14
-	VPADDQ   Y11, Y14, Y11
-	VPMULUDQ 832(CX), Y12, Y14
-	VPADDQ   Y13, Y14, Y13
-	VPMULUDQ constant13<>+0(SB), Y12, Y14
-	VMOVDQU  Y4, 1120(CX)
-	VPMULUDQ 800(CX), Y14, Y4
-	VPADDQ   Y8, Y4, Y4
-	VPMULUDQ 320(CX), Y14, Y8
-	VPADDQ   Y5, Y8, Y5
-	VPMULUDQ 352(CX), Y14, Y8
-	VPADDQ   Y9, Y8, Y8
-	VMOVDQU  32(CX), Y9
-	VMOVDQU  Y14, 1216(CX)
-	VPMULUDQ 928(CX), Y9, Y14
-	VPADDQ   Y13, Y14, Y13
-	VPMULUDQ constant13<>+0(SB), Y9, Y14
-	VMOVDQU  Y6, 928(CX)
-	VPMULUDQ 832(CX), Y14, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ 800(CX), Y14, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPMULUDQ 320(CX), Y14, Y6
-	VPADDQ   Y8, Y6, Y6
-	VPMULUDQ 352(CX), Y14, Y8
-	VPADDQ   Y11, Y8, Y8
-	VMOVDQU  64(CX), Y11
-	VMOVDQU  Y14, 320(CX)
-	VPMULUDQ 384(CX), Y11, Y14
-	VMOVDQU  Y2, 352(CX)
-	VPMULUDQ 416(CX), Y11, Y2
-	VMOVDQU  Y1, 800(CX)
-	VPMULUDQ 448(CX), Y11, Y1
-	VMOVDQU  Y0, 832(CX)
-	VPMULUDQ 480(CX), Y11, Y0
-	VMOVDQU  Y10, 1280(CX)
-	VPMULUDQ 864(CX), Y11, Y10
-	VMOVDQU  Y13, 1408(CX)
-	VMOVDQU  96(CX), Y13
-	VMOVDQU  Y8, 1440(CX)
-	VPMULUDQ 384(CX), Y13, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ 416(CX), Y13, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 448(CX), Y13, Y8
-	VPADDQ   Y0, Y8, Y0
-	VPMULUDQ 480(CX), Y13, Y8
-	VPADDQ   Y10, Y8, Y8
-	VPMULUDQ constant13<>+0(SB), Y13, Y10
-	VMOVDQU  Y10, 1472(CX)
-	VPMULUDQ 864(CX), Y10, Y10
-	VPADDQ   Y14, Y10, Y10
-	VMOVDQU  128(CX), Y14
-	VMOVDQU  Y6, 1504(CX)
-	VPMULUDQ 384(CX), Y14, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ 416(CX), Y14, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPMULUDQ 448(CX), Y14, Y6
-	VPADDQ   Y8, Y6, Y6
-	VPMULUDQ constant13<>+0(SB), Y14, Y8
-	VMOVDQU  Y5, 1536(CX)
-	VPMULUDQ 480(CX), Y8, Y5
-	VPADDQ   Y10, Y5, Y5
-	VPMULUDQ 864(CX), Y8, Y10
-	VPADDQ   Y2, Y10, Y2
-	VMOVDQU  160(CX), Y10
-	VMOVDQU  Y8, 1568(CX)
-	VPMULUDQ 384(CX), Y10, Y8
-	VPADDQ   Y0, Y8, Y0
-	VPMULUDQ 416(CX), Y10, Y8
-	VPADDQ   Y6, Y8, Y6
-	VPMULUDQ constant13<>+0(SB), Y10, Y8
-	VMOVDQU  Y4, 1600(CX)
-	VPMULUDQ 448(CX), Y8, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ 480(CX), Y8, Y5
-	VPADDQ   Y2, Y5, Y2
-	VPMULUDQ 864(CX), Y8, Y5
-	VPADDQ   Y1, Y5, Y1
-	VMOVDQU  1184(CX), Y5
-	VMOVDQU  Y8, 1632(CX)
-	VPMULUDQ 384(CX), Y5, Y8
-	VPADDQ   Y6, Y8, Y6
-	VPMULUDQ constant13<>+0(SB), Y5, Y8
-	VMOVDQU  Y6, 384(CX)
-	VPMULUDQ 416(CX), Y8, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ 448(CX), Y8, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ 480(CX), Y8, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ 864(CX), Y8, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPADDQ   Y7, Y11, Y6
-	VMOVDQU  Y8, 416(CX)
-	VPMULUDQ 2080(CX), Y6, Y8
-	VPMULUDQ 2112(CX), Y6, Y11
-	VPMULUDQ 2208(CX), Y6, Y7
-	VMOVDQU  Y0, 448(CX)
-	VPMULUDQ 2176(CX), Y6, Y0
-	VMOVDQU  Y6, 480(CX)
-	VPMULUDQ 2144(CX), Y6, Y6
-	VPADDQ   Y3, Y13, Y13
-	VPMULUDQ 2080(CX), Y13, Y3
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 2112(CX), Y13, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ 2208(CX), Y13, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ 2176(CX), Y13, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPMULUDQ constant13<>+0(SB), Y13, Y11
-	VMOVDQU  Y11, 864(CX)
-	VPMULUDQ 2144(CX), Y11, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPADDQ   Y15, Y14, Y11
-	VMOVDQU  Y13, 1664(CX)
-	VPMULUDQ 2080(CX), Y11, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ 2112(CX), Y11, Y13
-	VPADDQ   Y0, Y13, Y0
-	VPMULUDQ 2208(CX), Y11, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ constant13<>+0(SB), Y11, Y13
-	VMOVDQU  Y11, 1696(CX)
-	VPMULUDQ 2176(CX), Y13, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ 2144(CX), Y13, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPADDQ   Y12, Y10, Y11
-	VMOVDQU  Y13, 1728(CX)
-	VPMULUDQ 2080(CX), Y11, Y13
-	VPADDQ   Y0, Y13, Y0
-	VPMULUDQ 2112(CX), Y11, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ constant13<>+0(SB), Y11, Y13
-	VMOVDQU  Y11, 1760(CX)
-	VPMULUDQ 2208(CX), Y13, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ 2176(CX), Y13, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ 2144(CX), Y13, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPADDQ   Y9, Y5, Y11
-	VMOVDQU  Y13, 1792(CX)
-	VPMULUDQ 2080(CX), Y11, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ constant13<>+0(SB), Y11, Y13
-	VMOVDQU  Y11, 1824(CX)
-	VPMULUDQ 2112(CX), Y13, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ 2208(CX), Y13, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ 2176(CX), Y13, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ 2144(CX), Y13, Y11
-	VPADDQ   Y0, Y11, Y0
-	VMOVDQU  384(CX), Y11
-	VMOVDQU  Y13, 1856(CX)
-	VPADDQ   Y11, Y11, Y13
-	VPADDQ   1600(CX), Y13, Y5
-	VPADDQ   Y13, Y13, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPSLLQ   $0x04, Y13, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPADDQ   1600(CX), Y4, Y10
-	VPSUBQ   Y10, Y8, Y8
-	VPADDQ   Y4, Y4, Y4
-	VMOVDQU  1536(CX), Y10
-	VPADDQ   Y10, Y4, Y4
-	VPADDQ   Y10, Y2, Y10
-	VPSUBQ   Y10, Y3, Y3
-	VPADDQ   Y2, Y2, Y2
-	VMOVDQU  1504(CX), Y10
-	VPADDQ   Y10, Y2, Y2
-	VPADDQ   Y10, Y1, Y10
-	VPSUBQ   Y10, Y7, Y7
-	VPADDQ   Y1, Y1, Y1
-	VMOVDQU  1440(CX), Y10
-	VPADDQ   Y10, Y1, Y1
-	VMOVDQU  448(CX), Y13
-	VPADDQ   Y13, Y10, Y10
-	VPSUBQ   Y10, Y0, Y0
-	VPADDQ   Y13, Y13, Y10
-	VMOVDQU  1408(CX), Y13
-	VPADDQ   Y13, Y10, Y10
-	VPADDQ   Y13, Y11, Y11
-	VPSUBQ   Y11, Y6, Y6
-	VMOVDQU  1280(CX), Y11
-	VPADDQ   constantfffffb400000000<>+0(SB), Y11, Y13
-	VPSUBQ   Y5, Y13, Y13
-	VMOVDQU  constant7fffffc00000000<>+0(SB), Y14
-	VPADDQ   832(CX), Y14, Y9
-	VPSUBQ   Y8, Y9, Y9
-	VMOVDQU  constantffffffc00000000<>+0(SB), Y12
-	VPADDQ   800(CX), Y12, Y15
-	VPSUBQ   Y4, Y15, Y15
-	VMOVDQU  Y4, 384(CX)
-	VPADDQ   352(CX), Y14, Y4
-	VPSUBQ   Y3, Y4, Y4
-	VMOVDQU  Y3, 448(CX)
-	VPADDQ   928(CX), Y12, Y3
-	VPSUBQ   Y2, Y3, Y3
-	VMOVDQU  Y2, 1408(CX)
-	VPADDQ   1120(CX), Y14, Y2
-	VPSUBQ   Y7, Y2, Y2
-	VMOVDQU  Y7, 1440(CX)
-	VPADDQ   896(CX), Y12, Y7
-	VPSUBQ   Y1, Y7, Y7
-	VMOVDQU  Y1, 1504(CX)
-	VPADDQ   768(CX), Y14, Y1
-	VPSUBQ   Y0, Y1, Y1
-	VPADDQ   672(CX), Y12, Y12
-	VPSUBQ   Y10, Y12, Y12
-	VPADDQ   640(CX), Y14, Y14
-	VPSUBQ   Y6, Y14, Y14
-	VMOVDQU  Y6, 1536(CX)
-	VPAND    constant1ffffff<>+0(SB), Y9, Y6
-	VPSLLQ   $0x1a, Y6, Y6
-	VPADDQ   Y13, Y6, Y6
-	VPSRLQ   $0x19, Y14, Y13
-	VPADDQ   Y6, Y13, Y6
-	VMOVDQU  Y10, 1600(CX)
-	VPADDQ   Y13, Y13, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPSLLQ   $0x04, Y13, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPAND    constant1ffffff<>+0(SB), Y4, Y10
-	VPSLLQ   $0x1a, Y10, Y10
-	VPADDQ   Y15, Y10, Y10
-	VPSRLQ   $0x19, Y9, Y9
-	VPADDQ   Y10, Y9, Y9
-	VPAND    constant1ffffff<>+0(SB), Y2, Y10
-	VPSLLQ   $0x1a, Y10, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPSRLQ   $0x19, Y4, Y4
-	VPADDQ   Y3, Y4, Y3
-	VPAND    constant1ffffff<>+0(SB), Y1, Y4
-	VPSLLQ   $0x1a, Y4, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y4, Y2, Y2
-	VPAND    constant1ffffff<>+0(SB), Y14, Y4
-	VPSLLQ   $0x1a, Y4, Y4
-	VPADDQ   Y12, Y4, Y4
-	VPSRLQ   $0x19, Y1, Y1
-	VPADDQ   Y4, Y1, Y1
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y4
-	VPAND    Y4, Y6, Y7
-	VPSRLQ   $0x33, Y1, Y10
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPAND    Y9, Y4, Y10
-	VPSRLQ   $0x33, Y6, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPAND    Y3, Y4, Y10
-	VPSRLQ   $0x33, Y9, Y9
-	VPADDQ   Y10, Y9, Y9
-	VPAND    Y2, Y4, Y10
-	VPSRLQ   $0x33, Y3, Y3
-	VPADDQ   Y10, Y3, Y3
-	VPAND    Y1, Y4, Y1
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y1, Y2, Y1
-	VMOVDQU  Y7, (AX)
-	VMOVDQU  Y6, 64(AX)
-	VMOVDQU  Y9, 128(AX)
-	VMOVDQU  Y3, 192(AX)
-	VMOVDQU  Y1, 256(AX)
-	VPADDQ   Y11, Y5, Y1
-	VPADDQ   832(CX), Y8, Y2
-	VMOVDQU  384(CX), Y3
-	VPADDQ   800(CX), Y3, Y3
-	VMOVDQU  448(CX), Y5
-	VPADDQ   352(CX), Y5, Y5
-	VMOVDQU  1408(CX), Y6
-	VPADDQ   928(CX), Y6, Y6
-	VMOVDQU  1440(CX), Y7
-	VPADDQ   1120(CX), Y7, Y7
-	VMOVDQU  1504(CX), Y8
-	VPADDQ   896(CX), Y8, Y8
-	VPADDQ   768(CX), Y0, Y0
-	VMOVDQU  1600(CX), Y9
-	VPADDQ   672(CX), Y9, Y9
-	VMOVDQU  1536(CX), Y10
-	VPADDQ   640(CX), Y10, Y10
-	VPAND    constant1ffffff<>+0(SB), Y2, Y11
-	VPSLLQ   $0x1a, Y11, Y11
-	VPADDQ   Y1, Y11, Y1
-	VPSRLQ   $0x19, Y10, Y11
-	VPMULUDQ constant13<>+0(SB), Y11, Y11
-	VPADDQ   Y1, Y11, Y1
-	VPAND    constant1ffffff<>+0(SB), Y5, Y11
-	VPSLLQ   $0x1a, Y11, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y3, Y2, Y2
-	VPAND    constant1ffffff<>+0(SB), Y7, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y6, Y3, Y3
-	VPSRLQ   $0x19, Y5, Y5
-	VPADDQ   Y3, Y5, Y3
-	VPAND    constant1ffffff<>+0(SB), Y0, Y5
-	VPSLLQ   $0x1a, Y5, Y5
-	VPADDQ   Y8, Y5, Y5
-	VPSRLQ   $0x19, Y7, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPAND    constant1ffffff<>+0(SB), Y10, Y6
-	VPSLLQ   $0x1a, Y6, Y6
-	VPADDQ   Y9, Y6, Y6
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y6, Y0, Y0
-	VPAND    Y1, Y4, Y6
-	VPSRLQ   $0x33, Y0, Y7
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPADDQ   Y6, Y7, Y6
-	VPAND    Y2, Y4, Y7
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    Y3, Y4, Y7
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y7, Y2, Y2
-	VPAND    Y5, Y4, Y7
-	VPSRLQ   $0x33, Y3, Y3
-	VPADDQ   Y7, Y3, Y3
-	VPAND    Y0, Y4, Y0
-	VPSRLQ   $0x33, Y5, Y5
-	VPADDQ   Y0, Y5, Y0
-	VMOVDQU  Y6, 320(AX)
-	VMOVDQU  Y1, 384(AX)
-	VMOVDQU  Y2, 448(AX)
-	VMOVDQU  Y3, 512(AX)
-	VMOVDQU  Y0, 576(AX)
-	VMOVDQU  256(CX), Y0
-	VPMULUDQ 1376(CX), Y0, Y1
-	VPMULUDQ 1344(CX), Y0, Y2
-	VPMULUDQ 1312(CX), Y0, Y3
-	VPMULUDQ 1248(CX), Y0, Y5
-	VPMULUDQ 1152(CX), Y0, Y0
-	VMOVDQU  224(CX), Y6
-	VPMULUDQ 1376(CX), Y6, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ 1344(CX), Y6, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ 1312(CX), Y6, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPMULUDQ 1248(CX), Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VMOVDQU  1152(CX), Y6
-	VPMULUDQ 736(CX), Y6, Y7
-	VPADDQ   Y1, Y7, Y1
-	VMOVDQU  192(CX), Y7
-	VPMULUDQ 1376(CX), Y7, Y8
-	VPADDQ   Y3, Y8, Y3
-	VPMULUDQ 1344(CX), Y7, Y8
-	VPADDQ   Y5, Y8, Y5
-	VPMULUDQ 1312(CX), Y7, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1088(CX), Y7
-	VPMULUDQ 1248(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y2, Y7, Y2
-	VMOVDQU  (CX), Y7
-	VPMULUDQ 1376(CX), Y7, Y8
-	VPADDQ   Y5, Y8, Y5
-	VPMULUDQ 1344(CX), Y7, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1216(CX), Y7
-	VPMULUDQ 1312(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 1248(CX), Y7, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y3, Y7, Y3
-	VMOVDQU  32(CX), Y7
-	VPMULUDQ 1376(CX), Y7, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  320(CX), Y7
-	VPMULUDQ 1344(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 1312(CX), Y7, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ 1248(CX), Y7, Y8
-	VPADDQ   Y3, Y8, Y3
-	VPMULUDQ Y6, Y7, Y6
-	VPADDQ   Y5, Y6, Y5
-	VMOVDQU  64(CX), Y6
-	VPMULUDQ 1056(CX), Y6, Y7
-	VPMULUDQ 1024(CX), Y6, Y8
-	VPMULUDQ 992(CX), Y6, Y9
-	VPMULUDQ 960(CX), Y6, Y10
-	VPMULUDQ 288(CX), Y6, Y6
-	VMOVDQU  96(CX), Y11
-	VPMULUDQ 1056(CX), Y11, Y12
-	VPADDQ   Y8, Y12, Y8
-	VPMULUDQ 1024(CX), Y11, Y12
-	VPADDQ   Y9, Y12, Y9
-	VPMULUDQ 992(CX), Y11, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPMULUDQ 960(CX), Y11, Y11
-	VPADDQ   Y6, Y11, Y6
-	VMOVDQU  288(CX), Y11
-	VPMULUDQ 1472(CX), Y11, Y12
-	VPADDQ   Y7, Y12, Y7
-	VMOVDQU  128(CX), Y12
-	VPMULUDQ 1056(CX), Y12, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ 1024(CX), Y12, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 992(CX), Y12, Y12
-	VPADDQ   Y6, Y12, Y6
-	VMOVDQU  1568(CX), Y12
-	VPMULUDQ 960(CX), Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ Y11, Y12, Y12
-	VPADDQ   Y8, Y12, Y8
-	VMOVDQU  160(CX), Y12
-	VPMULUDQ 1056(CX), Y12, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 1024(CX), Y12, Y12
-	VPADDQ   Y6, Y12, Y6
-	VMOVDQU  1632(CX), Y12
-	VPMULUDQ 992(CX), Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ 960(CX), Y12, Y13
-	VPADDQ   Y8, Y13, Y8
-	VPMULUDQ Y11, Y12, Y12
-	VPADDQ   Y9, Y12, Y9
-	VMOVDQU  1184(CX), Y12
-	VPMULUDQ 1056(CX), Y12, Y12
-	VPADDQ   Y6, Y12, Y6
-	VMOVDQU  416(CX), Y12
-	VPMULUDQ 1024(CX), Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ 992(CX), Y12, Y13
-	VPADDQ   Y8, Y13, Y8
-	VPMULUDQ 960(CX), Y12, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ Y11, Y12, Y11
-	VPADDQ   Y10, Y11, Y10
-	VMOVDQU  480(CX), Y11
-	VPMULUDQ 608(CX), Y11, Y12
-	VPMULUDQ 576(CX), Y11, Y13
-	VPMULUDQ 544(CX), Y11, Y14
-	VPMULUDQ 512(CX), Y11, Y15
-	VPMULUDQ 704(CX), Y11, Y11
-	VMOVDQU  1664(CX), Y4
-	VMOVDQU  Y0, (CX)
-	VPMULUDQ 608(CX), Y4, Y0
-	VPADDQ   Y13, Y0, Y0
-	VPMULUDQ 576(CX), Y4, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ 544(CX), Y4, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ 512(CX), Y4, Y4
-	VPADDQ   Y11, Y4, Y4
-	VMOVDQU  704(CX), Y11
-	VPMULUDQ 864(CX), Y11, Y15
-	VPADDQ   Y12, Y15, Y12
-	VMOVDQU  1696(CX), Y15
-	VMOVDQU  Y10, 32(CX)
-	VPMULUDQ 608(CX), Y15, Y10
-	VPADDQ   Y13, Y10, Y10
-	VPMULUDQ 576(CX), Y15, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ 544(CX), Y15, Y14
-	VPADDQ   Y4, Y14, Y4
-	VMOVDQU  1728(CX), Y14
-	VPMULUDQ 512(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ Y11, Y14, Y14
-	VPADDQ   Y0, Y14, Y0
-	VMOVDQU  1760(CX), Y14
-	VPMULUDQ 608(CX), Y14, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ 576(CX), Y14, Y14
-	VPADDQ   Y4, Y14, Y4
-	VMOVDQU  1792(CX), Y14
-	VPMULUDQ 544(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 512(CX), Y14, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ Y11, Y14, Y14
-	VPADDQ   Y10, Y14, Y10
-	VMOVDQU  1824(CX), Y14
-	VPMULUDQ 608(CX), Y14, Y14
-	VPADDQ   Y4, Y14, Y4
-	VMOVDQU  1856(CX), Y14
-	VPMULUDQ 576(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 544(CX), Y14, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ 512(CX), Y14, Y15
-	VPADDQ   Y10, Y15, Y10
-	VPMULUDQ Y11, Y14, Y11
-	VPADDQ   Y13, Y11, Y11
-	VPADDQ   Y6, Y6, Y13
-	VPADDQ   Y1, Y13, Y14
-	VPADDQ   Y13, Y13, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPSLLQ   $0x04, Y13, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPADDQ   Y1, Y7, Y1
-	VPSUBQ   Y1, Y12, Y1
-	VPADDQ   Y7, Y7, Y7
-	VPADDQ   Y2, Y7, Y7
-	VPADDQ   Y2, Y8, Y2
-	VPSUBQ   Y2, Y0, Y0
-	VPADDQ   Y8, Y8, Y2
-	VPADDQ   Y3, Y2, Y2
-	VPADDQ   Y3, Y9, Y3
-	VPSUBQ   Y3, Y10, Y3
-	VPADDQ   Y9, Y9, Y8
-	VPADDQ   Y5, Y8, Y8
-	VMOVDQU  32(CX), Y9
-	VPADDQ   Y9, Y5, Y5
-	VPSUBQ   Y5, Y11, Y5
-	VPADDQ   Y9, Y9, Y9
-	VMOVDQU  (CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPADDQ   Y10, Y6, Y6
-	VPSUBQ   Y6, Y4, Y4
-	VPAND    constant1ffffff<>+0(SB), Y1, Y6
-	VPSLLQ   $0x1a, Y6, Y6
-	VPADDQ   Y13, Y6, Y6
-	VPSRLQ   $0x19, Y4, Y10
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPAND    constant1ffffff<>+0(SB), Y0, Y10
-	VPSLLQ   $0x1a, Y10, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPSRLQ   $0x19, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    constant1ffffff<>+0(SB), Y3, Y7
-	VPSLLQ   $0x1a, Y7, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y2, Y0, Y0
-	VPAND    constant1ffffff<>+0(SB), Y5, Y2
-	VPSLLQ   $0x1a, Y2, Y2
-	VPADDQ   Y8, Y2, Y2
-	VPSRLQ   $0x19, Y3, Y3
-	VPADDQ   Y2, Y3, Y2
-	VPAND    constant1ffffff<>+0(SB), Y4, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y9, Y3, Y3
-	VPSRLQ   $0x19, Y5, Y4
-	VPADDQ   Y3, Y4, Y3
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y4
-	VPAND    Y4, Y6, Y5
-	VPSRLQ   $0x33, Y3, Y7
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPAND    Y1, Y4, Y7
-	VPSRLQ   $0x33, Y6, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPAND    Y0, Y4, Y7
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    Y2, Y4, Y7
-	VPSRLQ   $0x33, Y0, Y0
-	VPADDQ   Y7, Y0, Y0
-	VPAND    Y3, Y4, Y3
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y3, Y2, Y2
-	VMOVDQU  Y5, 640(AX)
-	VMOVDQU  Y6, 704(AX)
-	VMOVDQU  Y1, 768(AX)
-	VMOVDQU  Y0, 832(AX)
-	VMOVDQU  Y2, 896(AX)
-	ADDQ     $0x20, AX
-	ADDQ     $0x20, DX
-	SUBQ     $0x04, SI
-	JGT      loop9
+	VMOVDQU     960(DX), Y0
+	VMOVDQU     constant4330000000000000<>+0(SB), Y1
+	VPADDQ      Y1, Y0, Y0
+	VSUBPD      Y1, Y0, Y0
+	VMOVDQU     (BX), Y2
+	VPADDQ      Y1, Y2, Y2
+	VSUBPD      Y1, Y2, Y2
+	VMOVAPD     constant4660000000000000<>+0(SB), Y3
+	VFMADD231PD Y0, Y2, Y3
+	VSUBPD      constant4660000000000003<>+0(SB), Y3, Y4
+	VFMSUB231PD Y0, Y2, Y4
+	VMOVDQU     128(BX), Y5
+	VPADDQ      Y1, Y5, Y5
+	VSUBPD      Y1, Y5, Y5
+	VMOVDQU     1024(DX), Y6
+	VPADDQ      Y1, Y6, Y6
+	VSUBPD      Y1, Y6, Y6
+	VMOVDQU     constant4660000000000000<>+0(SB), Y7
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y0, Y5, Y8
+	VMOVDQU     constant4660000000000003<>+0(SB), Y9
+	VSUBPD      Y9, Y8, Y10
+	VFMSUB231PD Y0, Y5, Y10
+	VPADDQ      Y3, Y10, Y3
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y6, Y2, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y6, Y2, Y11
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y3, Y11, Y3
+	VMOVDQU     256(BX), Y10
+	VPADDQ      Y1, Y10, Y10
+	VSUBPD      Y1, Y10, Y10
+	VMOVDQU     1088(DX), Y11
+	VPADDQ      Y1, Y11, Y11
+	VSUBPD      Y1, Y11, Y11
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y0, Y10, Y12
+	VSUBPD      Y9, Y12, Y13
+	VFMSUB231PD Y0, Y10, Y13
+	VPADDQ      Y8, Y13, Y8
+	VMOVAPD     Y7, Y13
+	VFMADD231PD Y6, Y5, Y13
+	VSUBPD      Y9, Y13, Y14
+	VFMSUB231PD Y6, Y5, Y14
+	VPADDQ      Y12, Y13, Y12
+	VPADDQ      Y8, Y14, Y8
+	VMOVAPD     Y7, Y13
+	VFMADD231PD Y11, Y2, Y13
+	VSUBPD      Y9, Y13, Y14
+	VFMSUB231PD Y11, Y2, Y14
+	VPADDQ      Y12, Y13, Y12
+	VPADDQ      Y8, Y14, Y8
+	VMOVDQU     384(BX), Y13
+	VPADDQ      Y1, Y13, Y13
+	VSUBPD      Y1, Y13, Y13
+	VMOVDQU     1152(DX), Y14
+	VPADDQ      Y1, Y14, Y14
+	VSUBPD      Y1, Y14, Y14
+	VMOVAPD     Y7, Y15
+	VFMADD231PD Y0, Y13, Y15
+	VMOVDQU     Y8, (CX)
+	VSUBPD      Y9, Y15, Y8
+	VFMSUB231PD Y0, Y13, Y8
+	VPADDQ      Y12, Y8, Y8
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y6, Y10, Y12
+	VMOVDQU     Y3, 32(CX)
+	VSUBPD      Y9, Y12, Y3
+	VFMSUB231PD Y6, Y10, Y3
+	VPADDQ      Y15, Y12, Y12
+	VPADDQ      Y8, Y3, Y3
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y11, Y5, Y8
+	VSUBPD      Y9, Y8, Y15
+	VFMSUB231PD Y11, Y5, Y15
+	VPADDQ      Y12, Y8, Y8
+	VPADDQ      Y3, Y15, Y3
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y14, Y2, Y12
+	VSUBPD      Y9, Y12, Y15
+	VFMSUB231PD Y14, Y2, Y15
+	VPADDQ      Y8, Y12, Y8
+	VPADDQ      Y3, Y15, Y3
+	VMOVDQU     512(BX), Y12
+	VPADDQ      Y1, Y12, Y12
+	VSUBPD      Y1, Y12, Y12
+	VMOVDQU     1216(DX), Y15
+	VPADDQ      Y1, Y15, Y15
+	VSUBPD      Y1, Y15, Y15
+	VMOVAPD     Y7, Y1
+	VFMADD231PD Y0, Y12, Y1
+	VMOVDQU     Y3, 64(CX)
+	VSUBPD      Y9, Y1, Y3
+	VFMSUB231PD Y0, Y12, Y3
+	VPADDQ      Y8, Y3, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y6, Y13, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y6, Y13, Y8
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y11, Y10, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y11, Y10, Y8
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y14, Y5, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y14, Y5, Y8
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y15, Y2, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y15, Y2, Y8
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y2
+	VFMADD231PD Y6, Y12, Y2
+	VSUBPD      Y9, Y2, Y3
+	VFMSUB231PD Y6, Y12, Y3
+	VPADDQ      Y1, Y3, Y1
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y11, Y13, Y3
+	VSUBPD      Y9, Y3, Y6
+	VFMSUB231PD Y11, Y13, Y6
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y14, Y10, Y3
+	VSUBPD      Y9, Y3, Y6
+	VFMSUB231PD Y14, Y10, Y6
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y15, Y5, Y3
+	VSUBPD      Y9, Y3, Y6
+	VFMSUB231PD Y15, Y5, Y6
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y1, Y6, Y1
+	VPADDQ      Y4, Y1, Y3
+	VPADDQ      Y1, Y1, Y4
+	VPADDQ      Y3, Y4, Y3
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y3, Y1, Y1
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y11, Y12, Y3
+	VSUBPD      Y9, Y3, Y4
+	VFMSUB231PD Y11, Y12, Y4
+	VPADDQ      Y2, Y4, Y2
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y14, Y13, Y4
+	VSUBPD      Y9, Y4, Y5
+	VFMSUB231PD Y14, Y13, Y5
+	VPADDQ      Y3, Y4, Y3
+	VPADDQ      Y2, Y5, Y2
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y15, Y10, Y4
+	VSUBPD      Y9, Y4, Y5
+	VFMSUB231PD Y15, Y10, Y5
+	VPADDQ      Y3, Y4, Y3
+	VPADDQ      Y2, Y5, Y2
+	VPADDQ      32(CX), Y2, Y4
+	VPADDQ      Y2, Y2, Y5
+	VPADDQ      Y4, Y5, Y4
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y4, Y2, Y2
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y14, Y12, Y4
+	VSUBPD      Y9, Y4, Y5
+	VFMSUB231PD Y14, Y12, Y5
+	VPADDQ      Y3, Y5, Y3
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y15, Y13, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y15, Y13, Y6
+	VPADDQ      Y4, Y5, Y4
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      (CX), Y3, Y5
+	VPADDQ      Y3, Y3, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y5, Y3, Y3
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y15, Y12, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y15, Y12, Y6
+	VPADDQ      Y4, Y6, Y4
+	VPADDQ      64(CX), Y4, Y6
+	VPADDQ      Y4, Y4, Y8
+	VPADDQ      Y6, Y8, Y6
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y6, Y4, Y4
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      Y5, Y5, Y6
+	VPADDQ      Y0, Y6, Y0
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      constantabc3ffffffffffc7<>+0(SB), Y1, Y1
+	VPADDQ      constant582bffffffffffd9<>+0(SB), Y2, Y2
+	VPADDQ      constant493ffffffffffe2<>+0(SB), Y3, Y3
+	VPADDQ      constantb0fbffffffffffeb<>+0(SB), Y4, Y4
+	VPADDQ      constant5d63fffffffffff4<>+0(SB), Y0, Y0
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y1, Y6
+	VPSRLQ      $0x33, Y0, Y8
+	VPMULUDQ    constant13<>+0(SB), Y8, Y8
+	VPADDQ      Y6, Y8, Y6
+	VPAND       Y2, Y5, Y8
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y8, Y1, Y1
+	VPAND       Y3, Y5, Y8
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y8, Y2, Y2
+	VPAND       Y4, Y5, Y8
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y8, Y3, Y3
+	VPAND       Y0, Y5, Y0
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y0, Y4, Y0
+	VMOVDQU     constant4330000000000000<>+0(SB), Y4
+	VPADDQ      Y4, Y6, Y6
+	VMOVDQU     constant4334000000000000<>+0(SB), Y8
+	VSUBPD      Y8, Y6, Y6
+	VPADDQ      Y4, Y1, Y1
+	VSUBPD      Y8, Y1, Y1
+	VPADDQ      Y4, Y2, Y2
+	VSUBPD      Y8, Y2, Y2
+	VPADDQ      Y4, Y3, Y3
+	VSUBPD      Y8, Y3, Y3
+	VPADDQ      Y4, Y0, Y0
+	VSUBPD      Y8, Y0, Y0
+	VMOVDQU     (DX), Y10
+	VPADDQ      Y4, Y10, Y10
+	VSUBPD      Y4, Y10, Y10
+	VMOVDQU     (AX), Y11
+	VPADDQ      Y4, Y11, Y11
+	VSUBPD      Y4, Y11, Y11
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y10, Y11, Y12
+	VSUBPD      Y9, Y12, Y13
+	VFMSUB231PD Y10, Y11, Y13
+	VMOVDQU     64(AX), Y14
+	VPADDQ      Y4, Y14, Y14
+	VSUBPD      Y4, Y14, Y14
+	VMOVDQU     64(DX), Y15
+	VPADDQ      Y4, Y15, Y15
+	VSUBPD      Y4, Y15, Y15
+	VMOVDQU     Y0, (CX)
+	VMOVAPD     Y7, Y0
+	VFMADD231PD Y10, Y14, Y0
+	VMOVDQU     Y3, 32(CX)
+	VSUBPD      Y9, Y0, Y3
+	VFMSUB231PD Y10, Y14, Y3
+	VPADDQ      Y12, Y3, Y3
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y15, Y11, Y12
+	VMOVDQU     Y2, 64(CX)
+	VSUBPD      Y9, Y12, Y2
+	VFMSUB231PD Y15, Y11, Y2
+	VPADDQ      Y0, Y12, Y0
+	VPADDQ      Y3, Y2, Y2
+	VMOVDQU     128(AX), Y3
+	VPADDQ      Y4, Y3, Y3
+	VSUBPD      Y4, Y3, Y3
+	VMOVDQU     128(DX), Y12
+	VPADDQ      Y4, Y12, Y12
+	VSUBPD      Y4, Y12, Y12
+	VMOVDQU     Y1, 96(CX)
+	VMOVAPD     Y7, Y1
+	VFMADD231PD Y10, Y3, Y1
+	VMOVDQU     Y6, 128(CX)
+	VSUBPD      Y9, Y1, Y6
+	VFMSUB231PD Y10, Y3, Y6
+	VPADDQ      Y0, Y6, Y0
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y15, Y14, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y15, Y14, Y8
+	VPADDQ      Y1, Y6, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y12, Y11, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y12, Y11, Y8
+	VPADDQ      Y1, Y6, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVDQU     192(AX), Y6
+	VPADDQ      Y4, Y6, Y6
+	VSUBPD      Y4, Y6, Y6
+	VMOVDQU     192(DX), Y8
+	VPADDQ      Y4, Y8, Y8
+	VSUBPD      Y4, Y8, Y8
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y10, Y6, Y5
+	VMOVDQU     Y0, 160(CX)
+	VSUBPD      Y9, Y5, Y0
+	VFMSUB231PD Y10, Y6, Y0
+	VPADDQ      Y1, Y0, Y0
+	VMOVAPD     Y7, Y1
+	VFMADD231PD Y15, Y3, Y1
+	VMOVDQU     Y2, 192(CX)
+	VSUBPD      Y9, Y1, Y2
+	VFMSUB231PD Y15, Y3, Y2
+	VPADDQ      Y5, Y1, Y1
+	VPADDQ      Y0, Y2, Y0
+	VMOVAPD     Y7, Y2
+	VFMADD231PD Y12, Y14, Y2
+	VSUBPD      Y9, Y2, Y5
+	VFMSUB231PD Y12, Y14, Y5
+	VPADDQ      Y1, Y2, Y1
+	VPADDQ      Y0, Y5, Y0
+	VMOVAPD     Y7, Y2
+	VFMADD231PD Y8, Y11, Y2
+	VSUBPD      Y9, Y2, Y5
+	VFMSUB231PD Y8, Y11, Y5
+	VPADDQ      Y1, Y2, Y1
+	VPADDQ      Y0, Y5, Y0
+	VMOVDQU     256(AX), Y2
+	VPADDQ      Y4, Y2, Y2
+	VSUBPD      Y4, Y2, Y2
+	VMOVDQU     256(DX), Y5
+	VPADDQ      Y4, Y5, Y5
+	VSUBPD      Y4, Y5, Y5
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y10, Y2, Y4
+	VMOVDQU     Y0, 224(CX)
+	VSUBPD      Y9, Y4, Y0
+	VFMSUB231PD Y10, Y2, Y0
+	VPADDQ      Y1, Y0, Y0
+	VMOVAPD     Y7, Y1
+	VFMADD231PD Y15, Y6, Y1
+	VSUBPD      Y9, Y1, Y10
+	VFMSUB231PD Y15, Y6, Y10
+	VPADDQ      Y4, Y1, Y1
+	VPADDQ      Y0, Y10, Y0
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y12, Y3, Y4
+	VSUBPD      Y9, Y4, Y10
+	VFMSUB231PD Y12, Y3, Y10
+	VPADDQ      Y1, Y4, Y1
+	VPADDQ      Y0, Y10, Y0
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y8, Y14, Y4
+	VSUBPD      Y9, Y4, Y10
+	VFMSUB231PD Y8, Y14, Y10
+	VPADDQ      Y1, Y4, Y1
+	VPADDQ      Y0, Y10, Y0
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y5, Y11, Y4
+	VSUBPD      Y9, Y4, Y10
+	VFMSUB231PD Y5, Y11, Y10
+	VPADDQ      Y1, Y4, Y1
+	VPADDQ      Y0, Y10, Y0
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y15, Y2, Y4
+	VSUBPD      Y9, Y4, Y10
+	VFMSUB231PD Y15, Y2, Y10
+	VPADDQ      Y1, Y10, Y1
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y12, Y6, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y12, Y6, Y11
+	VPADDQ      Y4, Y10, Y4
+	VPADDQ      Y1, Y11, Y1
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y8, Y3, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y8, Y3, Y11
+	VPADDQ      Y4, Y10, Y4
+	VPADDQ      Y1, Y11, Y1
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y5, Y14, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y5, Y14, Y11
+	VPADDQ      Y4, Y10, Y4
+	VPADDQ      Y1, Y11, Y1
+	VPADDQ      Y13, Y1, Y10
+	VPADDQ      Y1, Y1, Y11
+	VPADDQ      Y10, Y11, Y10
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y10, Y1, Y1
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y12, Y2, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y12, Y2, Y11
+	VPADDQ      Y4, Y11, Y4
+	VMOVAPD     Y7, Y11
+	VFMADD231PD Y8, Y6, Y11
+	VSUBPD      Y9, Y11, Y12
+	VFMSUB231PD Y8, Y6, Y12
+	VPADDQ      Y10, Y11, Y10
+	VPADDQ      Y4, Y12, Y4
+	VMOVAPD     Y7, Y11
+	VFMADD231PD Y5, Y3, Y11
+	VSUBPD      Y9, Y11, Y12
+	VFMSUB231PD Y5, Y3, Y12
+	VPADDQ      Y10, Y11, Y3
+	VPADDQ      Y4, Y12, Y4
+	VPADDQ      192(CX), Y4, Y10
+	VPADDQ      Y4, Y4, Y11
+	VPADDQ      Y10, Y11, Y10
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y10, Y4, Y4
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y8, Y2, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y8, Y2, Y11
+	VPADDQ      Y3, Y11, Y3
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y5, Y6, Y8
+	VSUBPD      Y9, Y8, Y11
+	VFMSUB231PD Y5, Y6, Y11
+	VPADDQ      Y10, Y8, Y6
+	VPADDQ      Y3, Y11, Y3
+	VPADDQ      160(CX), Y3, Y8
+	VPADDQ      Y3, Y3, Y10
+	VPADDQ      Y8, Y10, Y8
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y8, Y3, Y3
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y5, Y2, Y8
+	VSUBPD      Y9, Y8, Y10
+	VFMSUB231PD Y5, Y2, Y10
+	VPADDQ      Y6, Y10, Y2
+	VPADDQ      224(CX), Y2, Y5
+	VPADDQ      Y2, Y2, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y5, Y2, Y2
+	VPADDQ      Y0, Y8, Y0
+	VPADDQ      Y8, Y8, Y5
+	VPADDQ      Y0, Y5, Y0
+	VPSLLQ      $0x04, Y8, Y5
+	VPADDQ      Y0, Y5, Y0
+	VMOVDQU     320(DX), Y5
+	VMOVDQU     constant4330000000000000<>+0(SB), Y6
+	VPADDQ      Y6, Y5, Y5
+	VSUBPD      Y6, Y5, Y5
+	VMOVDQU     320(AX), Y8
+	VPADDQ      Y6, Y8, Y8
+	VSUBPD      Y6, Y8, Y8
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y5, Y8, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y5, Y8, Y11
+	VMOVDQU     384(AX), Y12
+	VPADDQ      Y6, Y12, Y12
+	VSUBPD      Y6, Y12, Y12
+	VMOVDQU     384(DX), Y13
+	VPADDQ      Y6, Y13, Y13
+	VSUBPD      Y6, Y13, Y13
+	VMOVAPD     Y7, Y14
+	VFMADD231PD Y5, Y12, Y14
+	VSUBPD      Y9, Y14, Y15
+	VFMSUB231PD Y5, Y12, Y15
+	VPADDQ      Y10, Y15, Y10
+	VMOVAPD     Y7, Y15
+	VFMADD231PD Y13, Y8, Y15
+	VMOVDQU     Y0, 160(CX)
+	VSUBPD      Y9, Y15, Y0
+	VFMSUB231PD Y13, Y8, Y0
+	VPADDQ      Y14, Y15, Y14
+	VPADDQ      Y10, Y0, Y0
+	VMOVDQU     448(AX), Y10
+	VPADDQ      Y6, Y10, Y10
+	VSUBPD      Y6, Y10, Y10
+	VMOVDQU     448(DX), Y15
+	VPADDQ      Y6, Y15, Y15
+	VSUBPD      Y6, Y15, Y15
+	VMOVDQU     Y2, 192(CX)
+	VMOVAPD     Y7, Y2
+	VFMADD231PD Y5, Y10, Y2
+	VMOVDQU     Y3, 224(CX)
+	VSUBPD      Y9, Y2, Y3
+	VFMSUB231PD Y5, Y10, Y3
+	VPADDQ      Y14, Y3, Y3
+	VMOVAPD     Y7, Y14
+	VFMADD231PD Y13, Y12, Y14
+	VMOVDQU     Y4, 256(CX)
+	VSUBPD      Y9, Y14, Y4
+	VFMSUB231PD Y13, Y12, Y4
+	VPADDQ      Y2, Y14, Y2
+	VPADDQ      Y3, Y4, Y3
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y15, Y8, Y4
+	VSUBPD      Y9, Y4, Y14
+	VFMSUB231PD Y15, Y8, Y14
+	VPADDQ      Y2, Y4, Y2
+	VPADDQ      Y3, Y14, Y3
+	VMOVDQU     512(AX), Y4
+	VPADDQ      Y6, Y4, Y4
+	VSUBPD      Y6, Y4, Y4
+	VMOVDQU     512(DX), Y14
+	VPADDQ      Y6, Y14, Y14
+	VSUBPD      Y6, Y14, Y14
+	VMOVDQU     Y1, 288(CX)
+	VMOVAPD     Y7, Y1
+	VFMADD231PD Y5, Y4, Y1
+	VMOVDQU     Y3, 320(CX)
+	VSUBPD      Y9, Y1, Y3
+	VFMSUB231PD Y5, Y4, Y3
+	VPADDQ      Y2, Y3, Y2
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y13, Y10, Y3
+	VMOVDQU     Y0, 352(CX)
+	VSUBPD      Y9, Y3, Y0
+	VFMSUB231PD Y13, Y10, Y0
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y2, Y0, Y0
+	VMOVAPD     Y7, Y2
+	VFMADD231PD Y15, Y12, Y2
+	VSUBPD      Y9, Y2, Y3
+	VFMSUB231PD Y15, Y12, Y3
+	VPADDQ      Y1, Y2, Y1
+	VPADDQ      Y0, Y3, Y0
+	VMOVAPD     Y7, Y2
+	VFMADD231PD Y14, Y8, Y2
+	VSUBPD      Y9, Y2, Y3
+	VFMSUB231PD Y14, Y8, Y3
+	VPADDQ      Y1, Y2, Y1
+	VPADDQ      Y0, Y3, Y0
+	VMOVDQU     576(AX), Y2
+	VPADDQ      Y6, Y2, Y2
+	VSUBPD      Y6, Y2, Y2
+	VMOVDQU     576(DX), Y3
+	VPADDQ      Y6, Y3, Y3
+	VSUBPD      Y6, Y3, Y3
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y5, Y2, Y6
+	VMOVDQU     Y0, 384(CX)
+	VSUBPD      Y9, Y6, Y0
+	VFMSUB231PD Y5, Y2, Y0
+	VPADDQ      Y1, Y0, Y0
+	VMOVAPD     Y7, Y1
+	VFMADD231PD Y13, Y4, Y1
+	VSUBPD      Y9, Y1, Y5
+	VFMSUB231PD Y13, Y4, Y5
+	VPADDQ      Y6, Y1, Y1
+	VPADDQ      Y0, Y5, Y0
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y15, Y10, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y15, Y10, Y6
+	VPADDQ      Y1, Y5, Y1
+	VPADDQ      Y0, Y6, Y0
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y14, Y12, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y14, Y12, Y6
+	VPADDQ      Y1, Y5, Y1
+	VPADDQ      Y0, Y6, Y0
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y3, Y8, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y3, Y8, Y6
+	VPADDQ      Y1, Y5, Y1
+	VPADDQ      Y0, Y6, Y0
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y13, Y2, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y13, Y2, Y6
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y15, Y4, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y15, Y4, Y8
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y1, Y8, Y1
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y14, Y10, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y14, Y10, Y8
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y1, Y8, Y1
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y3, Y12, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y3, Y12, Y8
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y1, Y8, Y1
+	VPADDQ      Y11, Y1, Y6
+	VPADDQ      Y1, Y1, Y8
+	VPADDQ      Y6, Y8, Y6
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y6, Y1, Y1
+	VMOVAPD     Y7, Y6
+	VFMADD231PD Y15, Y2, Y6
+	VSUBPD      Y9, Y6, Y8
+	VFMSUB231PD Y15, Y2, Y8
+	VPADDQ      Y5, Y8, Y5
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y14, Y4, Y8
+	VSUBPD      Y9, Y8, Y11
+	VFMSUB231PD Y14, Y4, Y11
+	VPADDQ      Y6, Y8, Y6
+	VPADDQ      Y5, Y11, Y5
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y3, Y10, Y8
+	VSUBPD      Y9, Y8, Y11
+	VFMSUB231PD Y3, Y10, Y11
+	VPADDQ      Y6, Y8, Y6
+	VPADDQ      Y5, Y11, Y5
+	VPADDQ      352(CX), Y5, Y8
+	VPADDQ      Y5, Y5, Y10
+	VPADDQ      Y8, Y10, Y8
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y8, Y5, Y5
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y14, Y2, Y8
+	VSUBPD      Y9, Y8, Y10
+	VFMSUB231PD Y14, Y2, Y10
+	VPADDQ      Y6, Y10, Y6
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y3, Y4, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y3, Y4, Y11
+	VPADDQ      Y8, Y10, Y4
+	VPADDQ      Y6, Y11, Y6
+	VPADDQ      320(CX), Y6, Y8
+	VPADDQ      Y6, Y6, Y10
+	VPADDQ      Y8, Y10, Y8
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y8, Y6, Y6
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y3, Y2, Y8
+	VSUBPD      Y9, Y8, Y10
+	VFMSUB231PD Y3, Y2, Y10
+	VPADDQ      Y4, Y10, Y2
+	VPADDQ      384(CX), Y2, Y3
+	VPADDQ      Y2, Y2, Y4
+	VPADDQ      Y3, Y4, Y3
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y3, Y2, Y2
+	VPADDQ      Y0, Y8, Y0
+	VPADDQ      Y8, Y8, Y3
+	VPADDQ      Y0, Y3, Y0
+	VPSLLQ      $0x04, Y8, Y3
+	VPADDQ      Y0, Y3, Y0
+	VPSUBQ      288(CX), Y1, Y3
+	VPSUBQ      256(CX), Y5, Y4
+	VPSUBQ      224(CX), Y6, Y8
+	VPSUBQ      192(CX), Y2, Y10
+	VPSUBQ      160(CX), Y0, Y11
+	VPADDQ      constant803ffffffffed00<>+0(SB), Y3, Y3
+	VMOVDQU     constant803ffffffffff00<>+0(SB), Y12
+	VPADDQ      Y12, Y4, Y4
+	VPADDQ      Y12, Y8, Y8
+	VPADDQ      Y12, Y10, Y10
+	VPADDQ      Y12, Y11, Y11
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y12
+	VPAND       Y12, Y3, Y13
+	VPSRLQ      $0x33, Y11, Y14
+	VPMULUDQ    constant13<>+0(SB), Y14, Y14
+	VPADDQ      Y13, Y14, Y13
+	VPAND       Y4, Y12, Y14
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y14, Y3, Y3
+	VPAND       Y8, Y12, Y14
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y14, Y4, Y4
+	VPAND       Y10, Y12, Y14
+	VPSRLQ      $0x33, Y8, Y8
+	VPADDQ      Y14, Y8, Y8
+	VPAND       Y11, Y12, Y11
+	VPSRLQ      $0x33, Y10, Y10
+	VPADDQ      Y11, Y10, Y10
+	VMOVDQU     constant4330000000000000<>+0(SB), Y11
+	VPADDQ      Y11, Y13, Y13
+	VMOVDQU     constant4334000000000000<>+0(SB), Y14
+	VSUBPD      Y14, Y13, Y13
+	VPADDQ      Y11, Y3, Y3
+	VSUBPD      Y14, Y3, Y3
+	VPADDQ      Y11, Y4, Y4
+	VSUBPD      Y14, Y4, Y4
+	VPADDQ      Y11, Y8, Y8
+	VSUBPD      Y14, Y8, Y8
+	VPADDQ      Y11, Y10, Y10
+	VSUBPD      Y14, Y10, Y10
+	VPADDQ      288(CX), Y1, Y1
+	VPADDQ      256(CX), Y5, Y5
+	VPADDQ      224(CX), Y6, Y6
+	VPADDQ      192(CX), Y2, Y2
+	VPADDQ      160(CX), Y0, Y0
+	VPADDQ      constant5783ffffffffff8e<>+0(SB), Y1, Y1
+	VPADDQ      constantb053ffffffffffb2<>+0(SB), Y5, Y5
+	VPADDQ      constant923ffffffffffc4<>+0(SB), Y6, Y6
+	VPADDQ      constant61f3ffffffffffd6<>+0(SB), Y2, Y2
+	VPADDQ      constantbac3ffffffffffe8<>+0(SB), Y0, Y0
+	VPAND       Y1, Y12, Y15
+	VMOVDQU     Y10, 160(CX)
+	VPSRLQ      $0x33, Y0, Y10
+	VPMULUDQ    constant13<>+0(SB), Y10, Y10
+	VPADDQ      Y15, Y10, Y10
+	VPAND       Y5, Y12, Y15
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y15, Y1, Y1
+	VPAND       Y6, Y12, Y15
+	VPSRLQ      $0x33, Y5, Y5
+	VPADDQ      Y15, Y5, Y5
+	VPAND       Y2, Y12, Y15
+	VPSRLQ      $0x33, Y6, Y6
+	VPADDQ      Y15, Y6, Y6
+	VPAND       Y0, Y12, Y0
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y0, Y2, Y0
+	VPADDQ      Y11, Y10, Y2
+	VSUBPD      Y14, Y2, Y2
+	VPADDQ      Y11, Y1, Y1
+	VSUBPD      Y14, Y1, Y1
+	VPADDQ      Y11, Y5, Y5
+	VSUBPD      Y14, Y5, Y5
+	VPADDQ      Y11, Y6, Y6
+	VSUBPD      Y14, Y6, Y6
+	VPADDQ      Y11, Y0, Y0
+	VSUBPD      Y14, Y0, Y0
+	VMOVDQU     960(AX), Y10
+	VPADDQ      Y11, Y10, Y10
+	VSUBPD      Y11, Y10, Y10
+	VMOVAPD     constant4668000000000000<>+0(SB), Y15
+	VMOVDQU     Y0, 192(CX)
+	VMOVDQU     128(CX), Y0
+	VFMADD231PD Y0, Y10, Y15
+	VMOVDQU     Y8, 224(CX)
+	VSUBPD      constant4668000000000003<>+0(SB), Y15, Y8
+	VFMSUB231PD Y0, Y10, Y8
+	VMOVDQU     Y6, 256(CX)
+	VMOVDQU     1024(AX), Y6
+	VPADDQ      Y11, Y6, Y6
+	VSUBPD      Y11, Y6, Y6
+	VMOVDQU     Y4, 288(CX)
+	VMOVDQU     constant4668000000000000<>+0(SB), Y4
+	VMOVDQU     Y5, 320(CX)
+	VMOVAPD     Y4, Y5
+	VFMADD231PD Y0, Y6, Y5
+	VMOVDQU     Y3, 352(CX)
+	VMOVDQU     constant4668000000000003<>+0(SB), Y3
+	VMOVDQU     Y1, 384(CX)
+	VSUBPD      Y3, Y5, Y1
+	VFMSUB231PD Y0, Y6, Y1
+	VPADDQ      Y15, Y1, Y1
+	VMOVAPD     Y4, Y15
+	VMOVDQU     Y2, 416(CX)
+	VMOVDQU     96(CX), Y2
+	VFMADD231PD Y2, Y10, Y15
+	VMOVDQU     Y13, 448(CX)
+	VSUBPD      Y3, Y15, Y13
+	VFMSUB231PD Y2, Y10, Y13
+	VPADDQ      Y5, Y15, Y5
+	VPADDQ      Y1, Y13, Y1
+	VMOVDQU     1088(AX), Y13
+	VPADDQ      Y11, Y13, Y13
+	VSUBPD      Y11, Y13, Y13
+	VMOVAPD     Y4, Y15
+	VFMADD231PD Y0, Y13, Y15
+	VSUBPD      Y3, Y15, Y14
+	VFMSUB231PD Y0, Y13, Y14
+	VPADDQ      Y5, Y14, Y5
+	VMOVAPD     Y4, Y14
+	VFMADD231PD Y2, Y6, Y14
+	VSUBPD      Y3, Y14, Y12
+	VFMSUB231PD Y2, Y6, Y12
+	VPADDQ      Y15, Y14, Y14
+	VPADDQ      Y5, Y12, Y5
+	VMOVAPD     Y4, Y12
+	VMOVDQU     64(CX), Y15
+	VFMADD231PD Y15, Y10, Y12
+	VSUBPD      Y3, Y12, Y9
+	VFMSUB231PD Y15, Y10, Y9
+	VPADDQ      Y14, Y12, Y12
+	VPADDQ      Y5, Y9, Y5
+	VMOVDQU     1152(AX), Y9
+	VPADDQ      Y11, Y9, Y9
+	VSUBPD      Y11, Y9, Y9
+	VMOVAPD     Y4, Y14
+	VFMADD231PD Y0, Y9, Y14
+	VSUBPD      Y3, Y14, Y7
+	VFMSUB231PD Y0, Y9, Y7
+	VPADDQ      Y12, Y7, Y7
+	VMOVAPD     Y4, Y12
+	VFMADD231PD Y2, Y13, Y12
+	VMOVDQU     Y5, 480(CX)
+	VSUBPD      Y3, Y12, Y5
+	VFMSUB231PD Y2, Y13, Y5
+	VPADDQ      Y14, Y12, Y12
+	VPADDQ      Y7, Y5, Y5
+	VMOVAPD     Y4, Y7
+	VFMADD231PD Y15, Y6, Y7
+	VSUBPD      Y3, Y7, Y14
+	VFMSUB231PD Y15, Y6, Y14
+	VPADDQ      Y12, Y7, Y7
+	VPADDQ      Y5, Y14, Y5
+	VMOVAPD     Y4, Y12
+	VMOVDQU     32(CX), Y14
+	VFMADD231PD Y14, Y10, Y12
+	VMOVDQU     Y1, 512(CX)
+	VSUBPD      Y3, Y12, Y1
+	VFMSUB231PD Y14, Y10, Y1
+	VPADDQ      Y7, Y12, Y7
+	VPADDQ      Y5, Y1, Y1
+	VMOVDQU     1216(AX), Y5
+	VPADDQ      Y11, Y5, Y5
+	VSUBPD      Y11, Y5, Y5
+	VMOVAPD     Y4, Y12
+	VFMADD231PD Y0, Y5, Y12
+	VSUBPD      Y3, Y12, Y11
+	VFMSUB231PD Y0, Y5, Y11
+	VPADDQ      Y7, Y11, Y0
+	VMOVAPD     Y4, Y7
+	VFMADD231PD Y2, Y9, Y7
+	VSUBPD      Y3, Y7, Y11
+	VFMSUB231PD Y2, Y9, Y11
+	VPADDQ      Y12, Y7, Y7
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y4, Y11
+	VFMADD231PD Y15, Y13, Y11
+	VSUBPD      Y3, Y11, Y12
+	VFMSUB231PD Y15, Y13, Y12
+	VPADDQ      Y7, Y11, Y7
+	VPADDQ      Y0, Y12, Y0
+	VMOVAPD     Y4, Y11
+	VFMADD231PD Y14, Y6, Y11
+	VSUBPD      Y3, Y11, Y12
+	VFMSUB231PD Y14, Y6, Y12
+	VPADDQ      Y7, Y11, Y7
+	VPADDQ      Y0, Y12, Y0
+	VMOVAPD     Y4, Y11
+	VMOVDQU     (CX), Y12
+	VFMADD231PD Y12, Y10, Y11
+	VMOVDQU     Y1, 128(CX)
+	VSUBPD      Y3, Y11, Y1
+	VFMSUB231PD Y12, Y10, Y1
+	VPADDQ      Y7, Y11, Y7
+	VPADDQ      Y0, Y1, Y0
+	VMOVAPD     Y4, Y1
+	VFMADD231PD Y2, Y5, Y1
+	VSUBPD      Y3, Y1, Y10
+	VFMSUB231PD Y2, Y5, Y10
+	VPADDQ      Y7, Y10, Y2
+	VMOVAPD     Y4, Y7
+	VFMADD231PD Y15, Y9, Y7
+	VSUBPD      Y3, Y7, Y10
+	VFMSUB231PD Y15, Y9, Y10
+	VPADDQ      Y1, Y7, Y1
+	VPADDQ      Y2, Y10, Y2
+	VMOVAPD     Y4, Y7
+	VFMADD231PD Y14, Y13, Y7
+	VSUBPD      Y3, Y7, Y10
+	VFMSUB231PD Y14, Y13, Y10
+	VPADDQ      Y1, Y7, Y1
+	VPADDQ      Y2, Y10, Y2
+	VMOVAPD     Y4, Y7
+	VFMADD231PD Y12, Y6, Y7
+	VSUBPD      Y3, Y7, Y10
+	VFMSUB231PD Y12, Y6, Y10
+	VPADDQ      Y1, Y7, Y1
+	VPADDQ      Y2, Y10, Y2
+	VPADDQ      Y8, Y2, Y6
+	VPADDQ      Y2, Y2, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y6, Y2, Y2
+	VMOVAPD     Y4, Y6
+	VFMADD231PD Y15, Y5, Y6
+	VSUBPD      Y3, Y6, Y7
+	VFMSUB231PD Y15, Y5, Y7
+	VPADDQ      Y1, Y7, Y1
+	VMOVAPD     Y4, Y7
+	VFMADD231PD Y14, Y9, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y14, Y9, Y8
+	VPADDQ      Y6, Y7, Y6
+	VPADDQ      Y1, Y8, Y1
+	VMOVAPD     Y4, Y7
+	VFMADD231PD Y12, Y13, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y12, Y13, Y8
+	VPADDQ      Y6, Y7, Y6
+	VPADDQ      Y1, Y8, Y1
+	VPADDQ      512(CX), Y1, Y7
+	VPADDQ      Y1, Y1, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y7, Y1, Y1
+	VMOVAPD     Y4, Y7
+	VFMADD231PD Y14, Y5, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y14, Y5, Y8
+	VPADDQ      Y6, Y8, Y6
+	VMOVAPD     Y4, Y8
+	VFMADD231PD Y12, Y9, Y8
+	VSUBPD      Y3, Y8, Y10
+	VFMSUB231PD Y12, Y9, Y10
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y6, Y10, Y6
+	VPADDQ      480(CX), Y6, Y8
+	VPADDQ      Y6, Y6, Y9
+	VPADDQ      Y8, Y9, Y8
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y8, Y6, Y6
+	VMOVAPD     Y4, Y8
+	VFMADD231PD Y12, Y5, Y8
+	VSUBPD      Y3, Y8, Y9
+	VFMSUB231PD Y12, Y5, Y9
+	VPADDQ      Y7, Y9, Y5
+	VPADDQ      128(CX), Y5, Y7
+	VPADDQ      Y5, Y5, Y9
+	VPADDQ      Y7, Y9, Y7
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y7, Y5, Y5
+	VPADDQ      Y0, Y8, Y0
+	VPADDQ      Y8, Y8, Y7
+	VPADDQ      Y0, Y7, Y0
+	VPSLLQ      $0x04, Y8, Y7
+	VPADDQ      Y0, Y7, Y0
+	VMOVDQU     640(AX), Y7
+	VMOVDQU     constant4330000000000000<>+0(SB), Y8
+	VPADDQ      Y8, Y7, Y7
+	VSUBPD      Y8, Y7, Y7
+	VMOVDQU     640(DX), Y9
+	VPADDQ      Y8, Y9, Y9
+	VSUBPD      Y8, Y9, Y9
+	VMOVAPD     constant4660000000000000<>+0(SB), Y10
+	VFMADD231PD Y7, Y9, Y10
+	VSUBPD      constant4660000000000003<>+0(SB), Y10, Y11
+	VFMSUB231PD Y7, Y9, Y11
+	VMOVDQU     704(DX), Y12
+	VPADDQ      Y8, Y12, Y12
+	VSUBPD      Y8, Y12, Y12
+	VMOVDQU     704(AX), Y13
+	VPADDQ      Y8, Y13, Y13
+	VSUBPD      Y8, Y13, Y13
+	VMOVDQU     constant4660000000000000<>+0(SB), Y14
+	VMOVAPD     Y14, Y15
+	VFMADD231PD Y7, Y12, Y15
+	VMOVDQU     constant4660000000000003<>+0(SB), Y3
+	VSUBPD      Y3, Y15, Y4
+	VFMSUB231PD Y7, Y12, Y4
+	VPADDQ      Y10, Y4, Y4
+	VMOVAPD     Y14, Y10
+	VFMADD231PD Y13, Y9, Y10
+	VMOVDQU     Y0, (CX)
+	VSUBPD      Y3, Y10, Y0
+	VFMSUB231PD Y13, Y9, Y0
+	VPADDQ      Y15, Y10, Y10
+	VPADDQ      Y4, Y0, Y0
+	VMOVDQU     768(DX), Y4
+	VPADDQ      Y8, Y4, Y4
+	VSUBPD      Y8, Y4, Y4
+	VMOVDQU     768(AX), Y15
+	VPADDQ      Y8, Y15, Y15
+	VSUBPD      Y8, Y15, Y15
+	VMOVDQU     Y5, 32(CX)
+	VMOVAPD     Y14, Y5
+	VFMADD231PD Y7, Y4, Y5
+	VMOVDQU     Y6, 64(CX)
+	VSUBPD      Y3, Y5, Y6
+	VFMSUB231PD Y7, Y4, Y6
+	VPADDQ      Y10, Y6, Y6
+	VMOVAPD     Y14, Y10
+	VFMADD231PD Y13, Y12, Y10
+	VMOVDQU     Y1, 96(CX)
+	VSUBPD      Y3, Y10, Y1
+	VFMSUB231PD Y13, Y12, Y1
+	VPADDQ      Y5, Y10, Y5
+	VPADDQ      Y6, Y1, Y1
+	VMOVAPD     Y14, Y6
+	VFMADD231PD Y15, Y9, Y6
+	VSUBPD      Y3, Y6, Y10
+	VFMSUB231PD Y15, Y9, Y10
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y1, Y10, Y1
+	VMOVDQU     832(DX), Y6
+	VPADDQ      Y8, Y6, Y6
+	VSUBPD      Y8, Y6, Y6
+	VMOVDQU     832(AX), Y10
+	VPADDQ      Y8, Y10, Y10
+	VSUBPD      Y8, Y10, Y10
+	VMOVDQU     Y2, 128(CX)
+	VMOVAPD     Y14, Y2
+	VFMADD231PD Y7, Y6, Y2
+	VMOVDQU     Y1, 480(CX)
+	VSUBPD      Y3, Y2, Y1
+	VFMSUB231PD Y7, Y6, Y1
+	VPADDQ      Y5, Y1, Y1
+	VMOVAPD     Y14, Y5
+	VFMADD231PD Y13, Y4, Y5
+	VMOVDQU     Y0, 512(CX)
+	VSUBPD      Y3, Y5, Y0
+	VFMSUB231PD Y13, Y4, Y0
+	VPADDQ      Y2, Y5, Y2
+	VPADDQ      Y1, Y0, Y0
+	VMOVAPD     Y14, Y1
+	VFMADD231PD Y15, Y12, Y1
+	VSUBPD      Y3, Y1, Y5
+	VFMSUB231PD Y15, Y12, Y5
+	VPADDQ      Y2, Y1, Y1
+	VPADDQ      Y0, Y5, Y0
+	VMOVAPD     Y14, Y2
+	VFMADD231PD Y10, Y9, Y2
+	VSUBPD      Y3, Y2, Y5
+	VFMSUB231PD Y10, Y9, Y5
+	VPADDQ      Y1, Y2, Y1
+	VPADDQ      Y0, Y5, Y0
+	VMOVDQU     896(DX), Y2
+	VPADDQ      Y8, Y2, Y2
+	VSUBPD      Y8, Y2, Y2
+	VMOVDQU     896(AX), Y5
+	VPADDQ      Y8, Y5, Y5
+	VSUBPD      Y8, Y5, Y5
+	VMOVAPD     Y14, Y8
+	VFMADD231PD Y7, Y2, Y8
+	VMOVDQU     Y0, 544(CX)
+	VSUBPD      Y3, Y8, Y0
+	VFMSUB231PD Y7, Y2, Y0
+	VPADDQ      Y1, Y0, Y0
+	VMOVAPD     Y14, Y1
+	VFMADD231PD Y13, Y6, Y1
+	VSUBPD      Y3, Y1, Y7
+	VFMSUB231PD Y13, Y6, Y7
+	VPADDQ      Y8, Y1, Y1
+	VPADDQ      Y0, Y7, Y0
+	VMOVAPD     Y14, Y7
+	VFMADD231PD Y15, Y4, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y15, Y4, Y8
+	VPADDQ      Y1, Y7, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y14, Y7
+	VFMADD231PD Y10, Y12, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y10, Y12, Y8
+	VPADDQ      Y1, Y7, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y14, Y7
+	VFMADD231PD Y5, Y9, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y5, Y9, Y8
+	VPADDQ      Y1, Y7, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y14, Y7
+	VFMADD231PD Y13, Y2, Y7
+	VSUBPD      Y3, Y7, Y8
+	VFMSUB231PD Y13, Y2, Y8
+	VPADDQ      Y1, Y8, Y1
+	VMOVAPD     Y14, Y8
+	VFMADD231PD Y15, Y6, Y8
+	VSUBPD      Y3, Y8, Y9
+	VFMSUB231PD Y15, Y6, Y9
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y1, Y9, Y1
+	VMOVAPD     Y14, Y8
+	VFMADD231PD Y10, Y4, Y8
+	VSUBPD      Y3, Y8, Y9
+	VFMSUB231PD Y10, Y4, Y9
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y1, Y9, Y1
+	VMOVAPD     Y14, Y8
+	VFMADD231PD Y5, Y12, Y8
+	VSUBPD      Y3, Y8, Y9
+	VFMSUB231PD Y5, Y12, Y9
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y1, Y9, Y1
+	VPADDQ      Y11, Y1, Y8
+	VPADDQ      Y1, Y1, Y9
+	VPADDQ      Y8, Y9, Y8
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y8, Y1, Y1
+	VMOVAPD     Y14, Y8
+	VFMADD231PD Y15, Y2, Y8
+	VSUBPD      Y3, Y8, Y9
+	VFMSUB231PD Y15, Y2, Y9
+	VPADDQ      Y7, Y9, Y7
+	VMOVAPD     Y14, Y9
+	VFMADD231PD Y10, Y6, Y9
+	VSUBPD      Y3, Y9, Y11
+	VFMSUB231PD Y10, Y6, Y11
+	VPADDQ      Y8, Y9, Y8
+	VPADDQ      Y7, Y11, Y7
+	VMOVAPD     Y14, Y9
+	VFMADD231PD Y5, Y4, Y9
+	VSUBPD      Y3, Y9, Y11
+	VFMSUB231PD Y5, Y4, Y11
+	VPADDQ      Y8, Y9, Y4
+	VPADDQ      Y7, Y11, Y7
+	VPADDQ      512(CX), Y7, Y8
+	VPADDQ      Y7, Y7, Y9
+	VPADDQ      Y8, Y9, Y8
+	VPSLLQ      $0x04, Y7, Y7
+	VPADDQ      Y8, Y7, Y7
+	VMOVAPD     Y14, Y8
+	VFMADD231PD Y10, Y2, Y8
+	VSUBPD      Y3, Y8, Y9
+	VFMSUB231PD Y10, Y2, Y9
+	VPADDQ      Y4, Y9, Y4
+	VMOVAPD     Y14, Y9
+	VFMADD231PD Y5, Y6, Y9
+	VSUBPD      Y3, Y9, Y10
+	VFMSUB231PD Y5, Y6, Y10
+	VPADDQ      Y8, Y9, Y6
+	VPADDQ      Y4, Y10, Y4
+	VPADDQ      480(CX), Y4, Y8
+	VPADDQ      Y4, Y4, Y9
+	VPADDQ      Y8, Y9, Y8
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y8, Y4, Y4
+	VMOVAPD     Y14, Y8
+	VFMADD231PD Y5, Y2, Y8
+	VSUBPD      Y3, Y8, Y3
+	VFMSUB231PD Y5, Y2, Y3
+	VPADDQ      Y6, Y3, Y2
+	VPADDQ      544(CX), Y2, Y3
+	VPADDQ      Y2, Y2, Y5
+	VPADDQ      Y3, Y5, Y3
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y3, Y2, Y2
+	VPADDQ      Y0, Y8, Y0
+	VPADDQ      Y8, Y8, Y3
+	VPADDQ      Y0, Y3, Y0
+	VPSLLQ      $0x04, Y8, Y3
+	VPADDQ      Y0, Y3, Y0
+	VPADDQ      Y1, Y1, Y1
+	VPADDQ      Y7, Y7, Y3
+	VPADDQ      Y4, Y4, Y4
+	VPADDQ      Y2, Y2, Y2
+	VPADDQ      Y0, Y0, Y0
+	VPSUBQ      128(CX), Y1, Y5
+	VPSUBQ      96(CX), Y3, Y6
+	VPSUBQ      64(CX), Y4, Y7
+	VPSUBQ      32(CX), Y2, Y8
+	VPSUBQ      (CX), Y0, Y9
+	VPADDQ      constantb53bffffffffedab<>+0(SB), Y5, Y5
+	VPADDQ      constant615bffffffffff09<>+0(SB), Y6, Y6
+	VPADDQ      constantd7bffffffffff09<>+0(SB), Y7, Y7
+	VPADDQ      constantb99bffffffffff09<>+0(SB), Y8, Y8
+	VPADDQ      constant65bbffffffffff09<>+0(SB), Y9, Y9
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y10
+	VPAND       Y10, Y5, Y11
+	VPSRLQ      $0x33, Y9, Y12
+	VPMULUDQ    constant13<>+0(SB), Y12, Y12
+	VPADDQ      Y11, Y12, Y11
+	VPAND       Y6, Y10, Y12
+	VPSRLQ      $0x33, Y5, Y5
+	VPADDQ      Y12, Y5, Y5
+	VPAND       Y7, Y10, Y12
+	VPSRLQ      $0x33, Y6, Y6
+	VPADDQ      Y12, Y6, Y6
+	VPAND       Y8, Y10, Y12
+	VPSRLQ      $0x33, Y7, Y7
+	VPADDQ      Y12, Y7, Y7
+	VPAND       Y9, Y10, Y9
+	VPSRLQ      $0x33, Y8, Y8
+	VPADDQ      Y9, Y8, Y8
+	VMOVDQU     constant4330000000000000<>+0(SB), Y9
+	VPADDQ      Y9, Y11, Y11
+	VMOVDQU     constant4334000000000000<>+0(SB), Y12
+	VSUBPD      Y12, Y11, Y11
+	VPADDQ      Y9, Y5, Y5
+	VSUBPD      Y12, Y5, Y5
+	VPADDQ      Y9, Y6, Y6
+	VSUBPD      Y12, Y6, Y6
+	VPADDQ      Y9, Y7, Y7
+	VSUBPD      Y12, Y7, Y7
+	VPADDQ      Y9, Y8, Y8
+	VSUBPD      Y12, Y8, Y8
+	VPADDQ      128(CX), Y1, Y1
+	VPADDQ      96(CX), Y3, Y3
+	VPADDQ      64(CX), Y4, Y4
+	VPADDQ      32(CX), Y2, Y2
+	VPADDQ      (CX), Y0, Y0
+	VPADDQ      constant1cbfffffffffe71<>+0(SB), Y1, Y1
+	VPADDQ      constant74bffffffffff5b<>+0(SB), Y3, Y3
+	VPADDQ      constantccbffffffffff7f<>+0(SB), Y4, Y4
+	VPADDQ      constant124bffffffffffa3<>+0(SB), Y2, Y2
+	VPADDQ      constant17cbffffffffffc7<>+0(SB), Y0, Y0
+	VPAND       Y1, Y10, Y13
+	VPSRLQ      $0x33, Y0, Y14
+	VPMULUDQ    constant13<>+0(SB), Y14, Y14
+	VPADDQ      Y13, Y14, Y13
+	VPAND       Y3, Y10, Y14
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y14, Y1, Y1
+	VPAND       Y4, Y10, Y14
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y14, Y3, Y3
+	VPAND       Y2, Y10, Y14
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y14, Y4, Y4
+	VPAND       Y0, Y10, Y0
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y0, Y2, Y0
+	VPADDQ      Y9, Y13, Y2
+	VSUBPD      Y12, Y2, Y2
+	VPADDQ      Y9, Y1, Y1
+	VSUBPD      Y12, Y1, Y1
+	VPADDQ      Y9, Y3, Y3
+	VSUBPD      Y12, Y3, Y3
+	VPADDQ      Y9, Y4, Y4
+	VSUBPD      Y12, Y4, Y4
+	VPADDQ      Y9, Y0, Y0
+	VSUBPD      Y12, Y0, Y0
+	VMOVDQU     constant4668000000000000<>+0(SB), Y9
+	VMOVAPD     Y9, Y12
+	VMOVDQU     448(CX), Y13
+	VMOVDQU     416(CX), Y14
+	VFMADD231PD Y13, Y14, Y12
+	VMOVDQU     constant4668000000000003<>+0(SB), Y15
+	VMOVDQU     Y8, (CX)
+	VSUBPD      Y15, Y12, Y8
+	VFMSUB231PD Y13, Y14, Y8
+	VMOVDQU     Y7, 32(CX)
+	VMOVAPD     Y9, Y7
+	VMOVDQU     Y6, 64(CX)
+	VMOVDQU     384(CX), Y6
+	VFMADD231PD Y6, Y13, Y7
+	VMOVDQU     Y5, 96(CX)
+	VSUBPD      Y15, Y7, Y5
+	VFMSUB231PD Y13, Y6, Y5
+	VMOVDQU     Y11, 128(CX)
+	VMOVAPD     Y7, Y11
+	VMOVDQU     Y0, 480(CX)
+	VMOVDQU     352(CX), Y0
+	VFMADD231PD Y0, Y14, Y11
+	VSUBPD      Y7, Y11, Y7
+	VFMSUB231PD Y0, Y14, Y7
+	VADDPD      Y5, Y7, Y7
+	VPADDQ      Y12, Y7, Y5
+	VMOVAPD     Y9, Y7
+	VMOVDQU     320(CX), Y12
+	VFMADD231PD Y12, Y13, Y7
+	VMOVDQU     Y4, 512(CX)
+	VSUBPD      Y15, Y7, Y4
+	VFMSUB231PD Y13, Y12, Y4
+	VMOVDQU     Y3, 544(CX)
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y0, Y6, Y3
+	VSUBPD      Y7, Y3, Y7
+	VFMSUB231PD Y0, Y6, Y7
+	VADDPD      Y4, Y7, Y7
+	VPADDQ      Y11, Y7, Y4
+	VMOVAPD     Y9, Y7
+	VMOVDQU     288(CX), Y11
+	VFMADD231PD Y11, Y14, Y7
+	VMOVDQU     Y1, 576(CX)
+	VSUBPD      Y15, Y7, Y1
+	VFMSUB231PD Y11, Y14, Y1
+	VPADDQ      Y3, Y7, Y3
+	VPADDQ      Y4, Y1, Y1
+	VMOVAPD     Y9, Y4
+	VMOVDQU     256(CX), Y7
+	VFMADD231PD Y7, Y13, Y4
+	VMOVDQU     Y2, 608(CX)
+	VSUBPD      Y15, Y4, Y2
+	VFMSUB231PD Y13, Y7, Y2
+	VMOVAPD     Y4, Y10
+	VFMADD231PD Y0, Y12, Y10
+	VSUBPD      Y4, Y10, Y4
+	VFMSUB231PD Y0, Y12, Y4
+	VADDPD      Y2, Y4, Y4
+	VPADDQ      Y3, Y4, Y2
+	VMOVAPD     Y9, Y3
+	VFMADD231PD Y11, Y6, Y3
+	VSUBPD      Y15, Y3, Y4
+	VFMSUB231PD Y11, Y6, Y4
+	VMOVDQU     Y1, 640(CX)
+	VMOVAPD     Y3, Y1
+	VMOVDQU     Y5, 672(CX)
+	VMOVDQU     224(CX), Y5
+	VFMADD231PD Y5, Y14, Y1
+	VSUBPD      Y3, Y1, Y3
+	VFMSUB231PD Y5, Y14, Y3
+	VADDPD      Y4, Y3, Y3
+	VPADDQ      Y10, Y1, Y1
+	VPADDQ      Y2, Y3, Y2
+	VMOVAPD     Y9, Y3
+	VMOVDQU     192(CX), Y4
+	VFMADD231PD Y4, Y13, Y3
+	VSUBPD      Y15, Y3, Y10
+	VFMSUB231PD Y13, Y4, Y10
+	VMOVAPD     Y3, Y13
+	VFMADD231PD Y0, Y7, Y13
+	VSUBPD      Y3, Y13, Y3
+	VFMSUB231PD Y0, Y7, Y3
+	VADDPD      Y10, Y3, Y3
+	VPADDQ      Y1, Y3, Y1
+	VMOVAPD     Y9, Y3
+	VFMADD231PD Y11, Y12, Y3
+	VSUBPD      Y15, Y3, Y10
+	VFMSUB231PD Y11, Y12, Y10
+	VMOVDQU     Y2, 704(CX)
+	VMOVAPD     Y3, Y2
+	VFMADD231PD Y5, Y6, Y2
+	VSUBPD      Y3, Y2, Y3
+	VFMSUB231PD Y5, Y6, Y3
+	VADDPD      Y10, Y3, Y3
+	VPADDQ      Y13, Y2, Y2
+	VPADDQ      Y1, Y3, Y1
+	VMOVAPD     Y9, Y3
+	VMOVDQU     160(CX), Y10
+	VFMADD231PD Y10, Y14, Y3
+	VSUBPD      Y15, Y3, Y13
+	VFMSUB231PD Y10, Y14, Y13
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y1, Y13, Y1
+	VMOVAPD     Y9, Y3
+	VFMADD231PD Y0, Y4, Y3
+	VSUBPD      Y15, Y3, Y13
+	VFMSUB231PD Y0, Y4, Y13
+	VMOVAPD     Y3, Y0
+	VFMADD231PD Y11, Y7, Y0
+	VSUBPD      Y3, Y0, Y3
+	VFMSUB231PD Y11, Y7, Y3
+	VADDPD      Y13, Y3, Y3
+	VPADDQ      Y2, Y3, Y2
+	VMOVAPD     Y9, Y3
+	VFMADD231PD Y5, Y12, Y3
+	VSUBPD      Y15, Y3, Y13
+	VFMSUB231PD Y5, Y12, Y13
+	VMOVAPD     Y3, Y14
+	VFMADD231PD Y10, Y6, Y14
+	VSUBPD      Y3, Y14, Y3
+	VFMSUB231PD Y10, Y6, Y3
+	VADDPD      Y13, Y3, Y3
+	VPADDQ      Y0, Y14, Y0
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y8, Y2, Y3
+	VPADDQ      Y2, Y2, Y8
+	VPADDQ      Y3, Y8, Y3
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y3, Y2, Y2
+	VMOVAPD     Y9, Y3
+	VFMADD231PD Y11, Y4, Y3
+	VSUBPD      Y15, Y3, Y8
+	VFMSUB231PD Y11, Y4, Y8
+	VMOVAPD     Y3, Y13
+	VFMADD231PD Y5, Y7, Y13
+	VSUBPD      Y3, Y13, Y3
+	VFMSUB231PD Y5, Y7, Y3
+	VADDPD      Y8, Y3, Y3
+	VPADDQ      Y0, Y3, Y0
+	VMOVAPD     Y9, Y3
+	VFMADD231PD Y10, Y12, Y3
+	VSUBPD      Y15, Y3, Y8
+	VFMSUB231PD Y10, Y12, Y8
+	VPADDQ      Y13, Y3, Y3
+	VPADDQ      Y0, Y8, Y0
+	VPADDQ      672(CX), Y0, Y8
+	VPADDQ      Y0, Y0, Y13
+	VPADDQ      Y8, Y13, Y8
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y8, Y0, Y0
+	VMOVAPD     Y9, Y8
+	VFMADD231PD Y5, Y4, Y8
+	VSUBPD      Y15, Y8, Y13
+	VFMSUB231PD Y5, Y4, Y13
+	VMOVAPD     Y8, Y14
+	VFMADD231PD Y10, Y7, Y14
+	VSUBPD      Y8, Y14, Y8
+	VFMSUB231PD Y10, Y7, Y8
+	VADDPD      Y13, Y8, Y8
+	VPADDQ      Y3, Y8, Y3
+	VPADDQ      640(CX), Y3, Y8
+	VPADDQ      Y3, Y3, Y13
+	VPADDQ      Y8, Y13, Y8
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y8, Y3, Y3
+	VMOVAPD     Y9, Y8
+	VFMADD231PD Y10, Y4, Y8
+	VSUBPD      Y15, Y8, Y13
+	VFMSUB231PD Y10, Y4, Y13
+	VPADDQ      Y14, Y13, Y13
+	VPADDQ      704(CX), Y13, Y14
+	VPADDQ      Y13, Y13, Y10
+	VPADDQ      Y14, Y10, Y10
+	VPSLLQ      $0x04, Y13, Y13
+	VPADDQ      Y10, Y13, Y10
+	VPADDQ      Y1, Y8, Y1
+	VPADDQ      Y8, Y8, Y13
+	VPADDQ      Y1, Y13, Y1
+	VPSLLQ      $0x04, Y8, Y8
+	VPADDQ      Y1, Y8, Y1
+	VPADDQ      constant1747ffffffffff55<>+0(SB), Y2, Y2
+	VPADDQ      constanta27ffffffffffc1<>+0(SB), Y0, Y0
+	VPADDQ      constantc3afffffffffffcf<>+0(SB), Y3, Y3
+	VPADDQ      constantb68fffffffffffdc<>+0(SB), Y10, Y8
+	VPADDQ      constant7017ffffffffffea<>+0(SB), Y1, Y1
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y10
+	VPAND       Y10, Y2, Y13
+	VPSRLQ      $0x33, Y1, Y14
+	VPMULUDQ    constant13<>+0(SB), Y14, Y14
+	VPADDQ      Y13, Y14, Y13
+	VPAND       Y0, Y10, Y14
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y14, Y2, Y2
+	VPAND       Y3, Y10, Y14
+	VPSRLQ      $0x33, Y0, Y0
+	VPADDQ      Y14, Y0, Y0
+	VPAND       Y8, Y10, Y14
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y14, Y3, Y3
+	VPAND       Y1, Y10, Y1
+	VPSRLQ      $0x33, Y8, Y8
+	VPADDQ      Y1, Y8, Y1
+	VMOVDQU     Y13, 960(AX)
+	VMOVDQU     Y2, 1024(AX)
+	VMOVDQU     Y0, 1088(AX)
+	VMOVDQU     Y3, 1152(AX)
+	VMOVDQU     Y1, 1216(AX)
+	VMOVAPD     Y9, Y0
+	VMOVDQU     608(CX), Y1
+	VMOVDQU     416(CX), Y2
+	VFMADD231PD Y1, Y2, Y0
+	VSUBPD      Y15, Y0, Y3
+	VFMSUB231PD Y1, Y2, Y3
+	VMOVAPD     Y9, Y8
+	VFMADD231PD Y1, Y6, Y8
+	VSUBPD      Y15, Y8, Y13
+	VFMSUB231PD Y1, Y6, Y13
+	VMOVAPD     Y8, Y14
+	VMOVDQU     576(CX), Y10
+	VFMADD231PD Y10, Y2, Y14
+	VSUBPD      Y8, Y14, Y8
+	VFMSUB231PD Y10, Y2, Y8
+	VADDPD      Y13, Y8, Y8
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y9, Y8
+	VFMADD231PD Y1, Y12, Y8
+	VSUBPD      Y15, Y8, Y13
+	VFMSUB231PD Y1, Y12, Y13
+	VMOVAPD     Y8, Y5
+	VFMADD231PD Y10, Y6, Y5
+	VSUBPD      Y8, Y5, Y8
+	VFMSUB231PD Y10, Y6, Y8
+	VADDPD      Y13, Y8, Y8
+	VPADDQ      Y14, Y8, Y8
+	VMOVAPD     Y9, Y13
+	VMOVDQU     544(CX), Y14
+	VFMADD231PD Y14, Y2, Y13
+	VSUBPD      Y15, Y13, Y11
+	VFMSUB231PD Y14, Y2, Y11
+	VPADDQ      Y5, Y13, Y5
+	VPADDQ      Y8, Y11, Y8
+	VMOVAPD     Y9, Y11
+	VFMADD231PD Y1, Y7, Y11
+	VSUBPD      Y15, Y11, Y13
+	VFMSUB231PD Y1, Y7, Y13
+	VMOVDQU     Y8, 640(CX)
+	VMOVAPD     Y11, Y8
+	VFMADD231PD Y10, Y12, Y8
+	VSUBPD      Y11, Y8, Y11
+	VFMSUB231PD Y10, Y12, Y11
+	VADDPD      Y13, Y11, Y11
+	VPADDQ      Y5, Y11, Y5
+	VMOVAPD     Y9, Y11
+	VFMADD231PD Y14, Y6, Y11
+	VSUBPD      Y15, Y11, Y13
+	VFMSUB231PD Y14, Y6, Y13
+	VMOVDQU     Y0, 672(CX)
+	VMOVAPD     Y11, Y0
+	VMOVDQU     Y3, 704(CX)
+	VMOVDQU     512(CX), Y3
+	VFMADD231PD Y3, Y2, Y0
+	VSUBPD      Y11, Y0, Y11
+	VFMSUB231PD Y3, Y2, Y11
+	VADDPD      Y13, Y11, Y11
+	VPADDQ      Y8, Y0, Y0
+	VPADDQ      Y5, Y11, Y5
+	VMOVAPD     Y9, Y8
+	VFMADD231PD Y1, Y4, Y8
+	VSUBPD      Y15, Y8, Y11
+	VFMSUB231PD Y1, Y4, Y11
+	VMOVAPD     Y8, Y13
+	VFMADD231PD Y10, Y7, Y13
+	VSUBPD      Y8, Y13, Y8
+	VFMSUB231PD Y10, Y7, Y8
+	VADDPD      Y11, Y8, Y8
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y9, Y8
+	VFMADD231PD Y14, Y12, Y8
+	VSUBPD      Y15, Y8, Y11
+	VFMSUB231PD Y14, Y12, Y11
+	VMOVAPD     Y8, Y1
+	VFMADD231PD Y3, Y6, Y1
+	VSUBPD      Y8, Y1, Y8
+	VFMSUB231PD Y3, Y6, Y8
+	VADDPD      Y11, Y8, Y8
+	VPADDQ      Y13, Y1, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y9, Y8
+	VMOVDQU     480(CX), Y11
+	VFMADD231PD Y11, Y2, Y8
+	VSUBPD      Y15, Y8, Y13
+	VFMSUB231PD Y11, Y2, Y13
+	VPADDQ      Y1, Y8, Y1
+	VPADDQ      Y0, Y13, Y0
+	VMOVAPD     Y9, Y2
+	VFMADD231PD Y10, Y4, Y2
+	VSUBPD      Y15, Y2, Y8
+	VFMSUB231PD Y10, Y4, Y8
+	VMOVAPD     Y2, Y13
+	VFMADD231PD Y14, Y7, Y13
+	VSUBPD      Y2, Y13, Y2
+	VFMSUB231PD Y14, Y7, Y2
+	VADDPD      Y8, Y2, Y2
+	VPADDQ      Y1, Y2, Y1
+	VMOVAPD     Y9, Y2
+	VFMADD231PD Y3, Y12, Y2
+	VSUBPD      Y15, Y2, Y8
+	VFMSUB231PD Y3, Y12, Y8
+	VMOVAPD     Y2, Y10
+	VFMADD231PD Y11, Y6, Y10
+	VSUBPD      Y2, Y10, Y2
+	VFMSUB231PD Y11, Y6, Y2
+	VADDPD      Y8, Y2, Y2
+	VPADDQ      Y13, Y10, Y6
+	VPADDQ      Y1, Y2, Y1
+	VPADDQ      704(CX), Y1, Y2
+	VPADDQ      Y1, Y1, Y8
+	VPADDQ      Y2, Y8, Y2
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	VMOVAPD     Y9, Y2
+	VFMADD231PD Y14, Y4, Y2
+	VSUBPD      Y15, Y2, Y8
+	VFMSUB231PD Y14, Y4, Y8
+	VMOVAPD     Y2, Y10
+	VFMADD231PD Y3, Y7, Y10
+	VSUBPD      Y2, Y10, Y2
+	VFMSUB231PD Y3, Y7, Y2
+	VADDPD      Y8, Y2, Y2
+	VPADDQ      Y6, Y2, Y2
+	VMOVAPD     Y9, Y6
+	VFMADD231PD Y11, Y12, Y6
+	VSUBPD      Y15, Y6, Y8
+	VFMSUB231PD Y11, Y12, Y8
+	VPADDQ      Y10, Y6, Y6
+	VPADDQ      Y2, Y8, Y2
+	VPADDQ      672(CX), Y2, Y8
+	VPADDQ      Y2, Y2, Y10
+	VPADDQ      Y8, Y10, Y8
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y8, Y2, Y2
+	VMOVAPD     Y9, Y8
+	VFMADD231PD Y3, Y4, Y8
+	VSUBPD      Y15, Y8, Y10
+	VFMSUB231PD Y3, Y4, Y10
+	VMOVAPD     Y8, Y12
+	VFMADD231PD Y11, Y7, Y12
+	VSUBPD      Y8, Y12, Y8
+	VFMSUB231PD Y11, Y7, Y8
+	VADDPD      Y10, Y8, Y8
+	VPADDQ      Y6, Y8, Y6
+	VPADDQ      640(CX), Y6, Y7
+	VPADDQ      Y6, Y6, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y7, Y6, Y6
+	VMOVAPD     Y9, Y7
+	VFMADD231PD Y11, Y4, Y7
+	VSUBPD      Y15, Y7, Y8
+	VFMSUB231PD Y11, Y4, Y8
+	VPADDQ      Y12, Y8, Y4
+	VPADDQ      Y5, Y4, Y5
+	VPADDQ      Y4, Y4, Y8
+	VPADDQ      Y5, Y8, Y5
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y5, Y4, Y4
+	VPADDQ      Y0, Y7, Y0
+	VPADDQ      Y7, Y7, Y5
+	VPADDQ      Y0, Y5, Y0
+	VPSLLQ      $0x04, Y7, Y5
+	VPADDQ      Y0, Y5, Y0
+	VMOVAPD     Y9, Y5
+	VMOVDQU     448(CX), Y7
+	VMOVDQU     128(CX), Y8
+	VFMADD231PD Y7, Y8, Y5
+	VSUBPD      Y15, Y5, Y10
+	VFMSUB231PD Y7, Y8, Y10
+	VMOVAPD     Y9, Y12
+	VMOVDQU     96(CX), Y13
+	VFMADD231PD Y13, Y7, Y12
+	VSUBPD      Y15, Y12, Y11
+	VFMSUB231PD Y7, Y13, Y11
+	VMOVAPD     Y12, Y3
+	VMOVDQU     352(CX), Y14
+	VFMADD231PD Y14, Y8, Y3
+	VSUBPD      Y12, Y3, Y12
+	VFMSUB231PD Y14, Y8, Y12
+	VADDPD      Y11, Y12, Y12
+	VPADDQ      Y5, Y12, Y5
+	VMOVAPD     Y9, Y11
+	VMOVDQU     64(CX), Y12
+	VFMADD231PD Y12, Y7, Y11
+	VMOVDQU     Y0, 192(CX)
+	VSUBPD      Y15, Y11, Y0
+	VFMSUB231PD Y7, Y12, Y0
+	VMOVDQU     Y4, 256(CX)
+	VMOVAPD     Y11, Y4
+	VFMADD231PD Y14, Y13, Y4
+	VSUBPD      Y11, Y4, Y11
+	VFMSUB231PD Y14, Y13, Y11
+	VADDPD      Y0, Y11, Y11
+	VPADDQ      Y3, Y11, Y0
+	VMOVAPD     Y9, Y3
+	VMOVDQU     288(CX), Y11
+	VFMADD231PD Y11, Y8, Y3
+	VMOVDQU     Y6, 320(CX)
+	VSUBPD      Y15, Y3, Y6
+	VFMSUB231PD Y11, Y8, Y6
+	VPADDQ      Y4, Y3, Y3
+	VPADDQ      Y0, Y6, Y0
+	VMOVAPD     Y9, Y4
+	VMOVDQU     32(CX), Y6
+	VFMADD231PD Y6, Y7, Y4
+	VMOVDQU     Y2, 384(CX)
+	VSUBPD      Y15, Y4, Y2
+	VFMSUB231PD Y7, Y6, Y2
+	VMOVDQU     Y1, 416(CX)
+	VMOVAPD     Y4, Y1
+	VFMADD231PD Y14, Y12, Y1
+	VSUBPD      Y4, Y1, Y4
+	VFMSUB231PD Y14, Y12, Y4
+	VADDPD      Y2, Y4, Y4
+	VPADDQ      Y3, Y4, Y2
+	VMOVAPD     Y9, Y3
+	VFMADD231PD Y11, Y13, Y3
+	VSUBPD      Y15, Y3, Y4
+	VFMSUB231PD Y11, Y13, Y4
+	VMOVDQU     Y0, 640(CX)
+	VMOVAPD     Y3, Y0
+	VMOVDQU     Y5, 672(CX)
+	VMOVDQU     224(CX), Y5
+	VFMADD231PD Y5, Y8, Y0
+	VSUBPD      Y3, Y0, Y3
+	VFMSUB231PD Y5, Y8, Y3
+	VADDPD      Y4, Y3, Y3
+	VPADDQ      Y1, Y0, Y0
+	VPADDQ      Y2, Y3, Y1
+	VMOVAPD     Y9, Y2
+	VMOVDQU     (CX), Y3
+	VFMADD231PD Y3, Y7, Y2
+	VSUBPD      Y15, Y2, Y4
+	VFMSUB231PD Y7, Y3, Y4
+	VMOVAPD     Y2, Y7
+	VFMADD231PD Y14, Y6, Y7
+	VSUBPD      Y2, Y7, Y2
+	VFMSUB231PD Y14, Y6, Y2
+	VADDPD      Y4, Y2, Y2
+	VPADDQ      Y0, Y2, Y0
+	VMOVAPD     Y9, Y2
+	VFMADD231PD Y11, Y12, Y2
+	VSUBPD      Y15, Y2, Y4
+	VFMSUB231PD Y11, Y12, Y4
+	VMOVDQU     Y1, 448(CX)
+	VMOVAPD     Y2, Y1
+	VFMADD231PD Y5, Y13, Y1
+	VSUBPD      Y2, Y1, Y2
+	VFMSUB231PD Y5, Y13, Y2
+	VADDPD      Y4, Y2, Y2
+	VPADDQ      Y7, Y1, Y1
+	VPADDQ      Y0, Y2, Y0
+	VMOVAPD     Y9, Y2
+	VMOVDQU     160(CX), Y4
+	VFMADD231PD Y4, Y8, Y2
+	VSUBPD      Y15, Y2, Y7
+	VFMSUB231PD Y4, Y8, Y7
+	VPADDQ      Y1, Y2, Y1
+	VPADDQ      Y0, Y7, Y0
+	VMOVAPD     Y9, Y2
+	VFMADD231PD Y14, Y3, Y2
+	VSUBPD      Y15, Y2, Y7
+	VFMSUB231PD Y14, Y3, Y7
+	VMOVAPD     Y2, Y14
+	VFMADD231PD Y11, Y6, Y14
+	VSUBPD      Y2, Y14, Y2
+	VFMSUB231PD Y11, Y6, Y2
+	VADDPD      Y7, Y2, Y2
+	VPADDQ      Y1, Y2, Y1
+	VMOVAPD     Y9, Y2
+	VFMADD231PD Y5, Y12, Y2
+	VSUBPD      Y15, Y2, Y7
+	VFMSUB231PD Y5, Y12, Y7
+	VMOVAPD     Y2, Y8
+	VFMADD231PD Y4, Y13, Y8
+	VSUBPD      Y2, Y8, Y2
+	VFMSUB231PD Y4, Y13, Y2
+	VADDPD      Y7, Y2, Y2
+	VPADDQ      Y14, Y8, Y7
+	VPADDQ      Y1, Y2, Y1
+	VPADDQ      Y10, Y1, Y2
+	VPADDQ      Y1, Y1, Y8
+	VPADDQ      Y2, Y8, Y2
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	VMOVAPD     Y9, Y2
+	VFMADD231PD Y11, Y3, Y2
+	VSUBPD      Y15, Y2, Y8
+	VFMSUB231PD Y11, Y3, Y8
+	VMOVAPD     Y2, Y10
+	VFMADD231PD Y5, Y6, Y10
+	VSUBPD      Y2, Y10, Y2
+	VFMSUB231PD Y5, Y6, Y2
+	VADDPD      Y8, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VMOVAPD     Y9, Y7
+	VFMADD231PD Y4, Y12, Y7
+	VSUBPD      Y15, Y7, Y8
+	VFMSUB231PD Y4, Y12, Y8
+	VPADDQ      Y10, Y7, Y7
+	VPADDQ      Y2, Y8, Y2
+	VPADDQ      672(CX), Y2, Y8
+	VPADDQ      Y2, Y2, Y10
+	VPADDQ      Y8, Y10, Y8
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y8, Y2, Y2
+	VMOVAPD     Y9, Y8
+	VFMADD231PD Y5, Y3, Y8
+	VSUBPD      Y15, Y8, Y10
+	VFMSUB231PD Y5, Y3, Y10
+	VMOVAPD     Y8, Y5
+	VFMADD231PD Y4, Y6, Y5
+	VSUBPD      Y8, Y5, Y8
+	VFMSUB231PD Y4, Y6, Y8
+	VADDPD      Y10, Y8, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      640(CX), Y7, Y8
+	VPADDQ      Y7, Y7, Y10
+	VPADDQ      Y8, Y10, Y8
+	VPSLLQ      $0x04, Y7, Y7
+	VPADDQ      Y8, Y7, Y7
+	VMOVAPD     Y9, Y8
+	VFMADD231PD Y4, Y3, Y8
+	VSUBPD      Y15, Y8, Y10
+	VFMSUB231PD Y4, Y3, Y10
+	VPADDQ      Y5, Y10, Y4
+	VPADDQ      448(CX), Y4, Y5
+	VPADDQ      Y4, Y4, Y10
+	VPADDQ      Y5, Y10, Y5
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y5, Y4, Y4
+	VPADDQ      Y0, Y8, Y0
+	VPADDQ      Y8, Y8, Y5
+	VPADDQ      Y0, Y5, Y0
+	VPSLLQ      $0x04, Y8, Y5
+	VPADDQ      Y0, Y5, Y0
+	VMOVDQU     416(CX), Y5
+	VPSUBQ      Y1, Y5, Y8
+	VMOVDQU     384(CX), Y10
+	VPSUBQ      Y2, Y10, Y11
+	VMOVDQU     320(CX), Y14
+	VPSUBQ      Y7, Y14, Y3
+	VMOVDQU     256(CX), Y6
+	VPSUBQ      Y4, Y6, Y12
+	VMOVDQU     192(CX), Y13
+	VPSUBQ      Y0, Y13, Y15
+	VPADDQ      constant3fffffffffff680<>+0(SB), Y8, Y8
+	VMOVDQU     constant3ffffffffffff80<>+0(SB), Y9
+	VPADDQ      Y9, Y11, Y11
+	VPADDQ      Y9, Y3, Y3
+	VPADDQ      Y9, Y12, Y12
+	VPADDQ      Y9, Y15, Y9
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y15
+	VMOVDQU     Y0, 160(CX)
+	VPAND       Y15, Y8, Y0
+	VPSRLQ      $0x33, Y9, Y13
+	VPMULUDQ    constant13<>+0(SB), Y13, Y13
+	VPADDQ      Y0, Y13, Y0
+	VPAND       Y11, Y15, Y13
+	VPSRLQ      $0x33, Y8, Y8
+	VPADDQ      Y13, Y8, Y8
+	VPAND       Y3, Y15, Y13
+	VPSRLQ      $0x33, Y11, Y11
+	VPADDQ      Y13, Y11, Y11
+	VPAND       Y12, Y15, Y13
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y13, Y3, Y3
+	VPAND       Y9, Y15, Y9
+	VPSRLQ      $0x33, Y12, Y12
+	VPADDQ      Y9, Y12, Y9
+	VMOVDQU     Y0, (AX)
+	VMOVDQU     Y8, 64(AX)
+	VMOVDQU     Y11, 128(AX)
+	VMOVDQU     Y3, 192(AX)
+	VMOVDQU     Y9, 256(AX)
+	VPADDQ      Y5, Y1, Y0
+	VPADDQ      Y10, Y2, Y1
+	VPADDQ      Y14, Y7, Y2
+	VPADDQ      Y6, Y4, Y3
+	VMOVDQU     160(CX), Y4
+	VPADDQ      192(CX), Y4, Y4
+	VPADDQ      constant2e8ffffffffffeaa<>+0(SB), Y0, Y0
+	VPADDQ      constant144fffffffffff82<>+0(SB), Y1, Y1
+	VPADDQ      constant875fffffffffff9e<>+0(SB), Y2, Y2
+	VPADDQ      constant6d1fffffffffffb8<>+0(SB), Y3, Y3
+	VPADDQ      constante02fffffffffffd4<>+0(SB), Y4, Y4
+	VPAND       Y0, Y15, Y5
+	VPSRLQ      $0x33, Y4, Y6
+	VPMULUDQ    constant13<>+0(SB), Y6, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPAND       Y1, Y15, Y6
+	VPSRLQ      $0x33, Y0, Y0
+	VPADDQ      Y6, Y0, Y0
+	VPAND       Y2, Y15, Y6
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y6, Y1, Y1
+	VPAND       Y3, Y15, Y6
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y6, Y2, Y2
+	VPAND       Y4, Y15, Y4
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y4, Y3, Y3
+	VMOVDQU     Y5, 320(AX)
+	VMOVDQU     Y0, 384(AX)
+	VMOVDQU     Y1, 448(AX)
+	VMOVDQU     Y2, 512(AX)
+	VMOVDQU     Y3, 576(AX)
+	VMOVDQU     constant4668000000000000<>+0(SB), Y0
+	VMOVAPD     Y0, Y1
+	VMOVDQU     608(CX), Y2
+	VMOVDQU     128(CX), Y3
+	VFMADD231PD Y2, Y3, Y1
+	VMOVDQU     constant4668000000000003<>+0(SB), Y4
+	VSUBPD      Y4, Y1, Y5
+	VFMSUB231PD Y2, Y3, Y5
+	VMOVAPD     Y0, Y6
+	VMOVDQU     96(CX), Y7
+	VFMADD231PD Y7, Y2, Y6
+	VSUBPD      Y4, Y6, Y8
+	VFMSUB231PD Y2, Y7, Y8
+	VMOVAPD     Y6, Y9
+	VMOVDQU     576(CX), Y10
+	VFMADD231PD Y10, Y3, Y9
+	VSUBPD      Y6, Y9, Y6
+	VFMSUB231PD Y10, Y3, Y6
+	VADDPD      Y8, Y6, Y6
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y0, Y6
+	VMOVDQU     64(CX), Y8
+	VFMADD231PD Y8, Y2, Y6
+	VSUBPD      Y4, Y6, Y11
+	VFMSUB231PD Y2, Y8, Y11
+	VMOVAPD     Y6, Y12
+	VFMADD231PD Y10, Y7, Y12
+	VSUBPD      Y6, Y12, Y6
+	VFMSUB231PD Y10, Y7, Y6
+	VADDPD      Y11, Y6, Y6
+	VPADDQ      Y9, Y6, Y6
+	VMOVAPD     Y0, Y9
+	VMOVDQU     544(CX), Y11
+	VFMADD231PD Y11, Y3, Y9
+	VSUBPD      Y4, Y9, Y13
+	VFMSUB231PD Y11, Y3, Y13
+	VPADDQ      Y12, Y9, Y9
+	VPADDQ      Y6, Y13, Y6
+	VMOVAPD     Y0, Y12
+	VMOVDQU     32(CX), Y13
+	VFMADD231PD Y13, Y2, Y12
+	VSUBPD      Y4, Y12, Y14
+	VFMSUB231PD Y2, Y13, Y14
+	VMOVAPD     Y12, Y15
+	VFMADD231PD Y10, Y8, Y15
+	VSUBPD      Y12, Y15, Y12
+	VFMSUB231PD Y10, Y8, Y12
+	VADDPD      Y14, Y12, Y12
+	VPADDQ      Y9, Y12, Y9
+	VMOVAPD     Y0, Y12
+	VFMADD231PD Y11, Y7, Y12
+	VSUBPD      Y4, Y12, Y14
+	VFMSUB231PD Y11, Y7, Y14
+	VMOVDQU     Y6, 160(CX)
+	VMOVAPD     Y12, Y6
+	VMOVDQU     Y1, 192(CX)
+	VMOVDQU     512(CX), Y1
+	VFMADD231PD Y1, Y3, Y6
+	VSUBPD      Y12, Y6, Y12
+	VFMSUB231PD Y1, Y3, Y12
+	VADDPD      Y14, Y12, Y12
+	VPADDQ      Y15, Y6, Y6
+	VPADDQ      Y9, Y12, Y9
+	VMOVAPD     Y0, Y12
+	VMOVDQU     (CX), Y14
+	VFMADD231PD Y14, Y2, Y12
+	VSUBPD      Y4, Y12, Y15
+	VFMSUB231PD Y2, Y14, Y15
+	VMOVAPD     Y12, Y2
+	VFMADD231PD Y10, Y13, Y2
+	VSUBPD      Y12, Y2, Y12
+	VFMSUB231PD Y10, Y13, Y12
+	VADDPD      Y15, Y12, Y12
+	VPADDQ      Y6, Y12, Y6
+	VMOVAPD     Y0, Y12
+	VFMADD231PD Y11, Y8, Y12
+	VSUBPD      Y4, Y12, Y15
+	VFMSUB231PD Y11, Y8, Y15
+	VMOVDQU     Y9, 224(CX)
+	VMOVAPD     Y12, Y9
+	VFMADD231PD Y1, Y7, Y9
+	VSUBPD      Y12, Y9, Y12
+	VFMSUB231PD Y1, Y7, Y12
+	VADDPD      Y15, Y12, Y12
+	VPADDQ      Y2, Y9, Y2
+	VPADDQ      Y6, Y12, Y6
+	VMOVAPD     Y0, Y9
+	VMOVDQU     480(CX), Y12
+	VFMADD231PD Y12, Y3, Y9
+	VSUBPD      Y4, Y9, Y15
+	VFMSUB231PD Y12, Y3, Y15
+	VPADDQ      Y2, Y9, Y2
+	VPADDQ      Y6, Y15, Y3
+	VMOVAPD     Y0, Y6
+	VFMADD231PD Y10, Y14, Y6
+	VSUBPD      Y4, Y6, Y9
+	VFMSUB231PD Y10, Y14, Y9
+	VMOVAPD     Y6, Y10
+	VFMADD231PD Y11, Y13, Y10
+	VSUBPD      Y6, Y10, Y6
+	VFMSUB231PD Y11, Y13, Y6
+	VADDPD      Y9, Y6, Y6
+	VPADDQ      Y2, Y6, Y2
+	VMOVAPD     Y0, Y6
+	VFMADD231PD Y1, Y8, Y6
+	VSUBPD      Y4, Y6, Y9
+	VFMSUB231PD Y1, Y8, Y9
+	VMOVAPD     Y6, Y15
+	VFMADD231PD Y12, Y7, Y15
+	VSUBPD      Y6, Y15, Y6
+	VFMSUB231PD Y12, Y7, Y6
+	VADDPD      Y9, Y6, Y6
+	VPADDQ      Y10, Y15, Y7
+	VPADDQ      Y2, Y6, Y2
+	VPADDQ      Y5, Y2, Y5
+	VPADDQ      Y2, Y2, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y5, Y2, Y2
+	VMOVAPD     Y0, Y5
+	VFMADD231PD Y11, Y14, Y5
+	VSUBPD      Y4, Y5, Y6
+	VFMSUB231PD Y11, Y14, Y6
+	VMOVAPD     Y5, Y9
+	VFMADD231PD Y1, Y13, Y9
+	VSUBPD      Y5, Y9, Y5
+	VFMSUB231PD Y1, Y13, Y5
+	VADDPD      Y6, Y5, Y5
+	VPADDQ      Y7, Y5, Y5
+	VMOVAPD     Y0, Y6
+	VFMADD231PD Y12, Y8, Y6
+	VSUBPD      Y4, Y6, Y7
+	VFMSUB231PD Y12, Y8, Y7
+	VPADDQ      Y9, Y6, Y6
+	VPADDQ      Y5, Y7, Y5
+	VPADDQ      192(CX), Y5, Y7
+	VPADDQ      Y5, Y5, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y7, Y5, Y5
+	VMOVAPD     Y0, Y7
+	VFMADD231PD Y1, Y14, Y7
+	VSUBPD      Y4, Y7, Y8
+	VFMSUB231PD Y1, Y14, Y8
+	VMOVAPD     Y7, Y1
+	VFMADD231PD Y12, Y13, Y1
+	VSUBPD      Y7, Y1, Y7
+	VFMSUB231PD Y12, Y13, Y7
+	VADDPD      Y8, Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPADDQ      160(CX), Y6, Y7
+	VPADDQ      Y6, Y6, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y7, Y6, Y6
+	VMOVAPD     Y0, Y0
+	VFMADD231PD Y12, Y14, Y0
+	VSUBPD      Y4, Y0, Y4
+	VFMSUB231PD Y12, Y14, Y4
+	VPADDQ      Y1, Y4, Y1
+	VPADDQ      224(CX), Y1, Y4
+	VPADDQ      Y1, Y1, Y7
+	VPADDQ      Y4, Y7, Y4
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y4, Y1, Y1
+	VPADDQ      Y3, Y0, Y3
+	VPADDQ      Y0, Y0, Y4
+	VPADDQ      Y3, Y4, Y3
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y3, Y0, Y0
+	VPADDQ      constant1747ffffffffff55<>+0(SB), Y2, Y2
+	VPADDQ      constanta27ffffffffffc1<>+0(SB), Y5, Y3
+	VPADDQ      constantc3afffffffffffcf<>+0(SB), Y6, Y4
+	VPADDQ      constantb68fffffffffffdc<>+0(SB), Y1, Y1
+	VPADDQ      constant7017ffffffffffea<>+0(SB), Y0, Y0
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y2, Y6
+	VPSRLQ      $0x33, Y0, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPAND       Y3, Y5, Y7
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VPAND       Y4, Y5, Y7
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y7, Y3, Y3
+	VPAND       Y1, Y5, Y7
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VPAND       Y0, Y5, Y0
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y0, Y1, Y0
+	VMOVDQU     Y6, 640(AX)
+	VMOVDQU     Y2, 704(AX)
+	VMOVDQU     Y3, 768(AX)
+	VMOVDQU     Y4, 832(AX)
+	VMOVDQU     Y0, 896(AX)
+	ADDQ        $0x20, AX
+	ADDQ        $0x20, DX
+	SUBQ        $0x04, SI
+	JGT         loop9
 	VZEROUPPER
 	RET
 
-DATA constant1fffff6800000000<>+0(SB)/8, $0x1fffff6800000000
-DATA constant1fffff6800000000<>+8(SB)/8, $0x1fffff6800000000
-DATA constant1fffff6800000000<>+16(SB)/8, $0x1fffff6800000000
-DATA constant1fffff6800000000<>+24(SB)/8, $0x1fffff6800000000
-GLOBL constant1fffff6800000000<>(SB), RODATA|NOPTR, $32
+DATA constantabc3ffffffffffc7<>+0(SB)/8, $0xabc3ffffffffffc7
+DATA constantabc3ffffffffffc7<>+8(SB)/8, $0xabc3ffffffffffc7
+DATA constantabc3ffffffffffc7<>+16(SB)/8, $0xabc3ffffffffffc7
+DATA constantabc3ffffffffffc7<>+24(SB)/8, $0xabc3ffffffffffc7
+GLOBL constantabc3ffffffffffc7<>(SB), RODATA|NOPTR, $32
 
-DATA constantffffff800000000<>+0(SB)/8, $0x0ffffff800000000
-DATA constantffffff800000000<>+8(SB)/8, $0x0ffffff800000000
-DATA constantffffff800000000<>+16(SB)/8, $0x0ffffff800000000
-DATA constantffffff800000000<>+24(SB)/8, $0x0ffffff800000000
-GLOBL constantffffff800000000<>(SB), RODATA|NOPTR, $32
+DATA constant582bffffffffffd9<>+0(SB)/8, $0x582bffffffffffd9
+DATA constant582bffffffffffd9<>+8(SB)/8, $0x582bffffffffffd9
+DATA constant582bffffffffffd9<>+16(SB)/8, $0x582bffffffffffd9
+DATA constant582bffffffffffd9<>+24(SB)/8, $0x582bffffffffffd9
+GLOBL constant582bffffffffffd9<>(SB), RODATA|NOPTR, $32
 
-DATA constant1ffffff800000000<>+0(SB)/8, $0x1ffffff800000000
-DATA constant1ffffff800000000<>+8(SB)/8, $0x1ffffff800000000
-DATA constant1ffffff800000000<>+16(SB)/8, $0x1ffffff800000000
-DATA constant1ffffff800000000<>+24(SB)/8, $0x1ffffff800000000
-GLOBL constant1ffffff800000000<>(SB), RODATA|NOPTR, $32
+DATA constant493ffffffffffe2<>+0(SB)/8, $0x0493ffffffffffe2
+DATA constant493ffffffffffe2<>+8(SB)/8, $0x0493ffffffffffe2
+DATA constant493ffffffffffe2<>+16(SB)/8, $0x0493ffffffffffe2
+DATA constant493ffffffffffe2<>+24(SB)/8, $0x0493ffffffffffe2
+GLOBL constant493ffffffffffe2<>(SB), RODATA|NOPTR, $32
 
-DATA constantfffffb400000000<>+0(SB)/8, $0x0fffffb400000000
-DATA constantfffffb400000000<>+8(SB)/8, $0x0fffffb400000000
-DATA constantfffffb400000000<>+16(SB)/8, $0x0fffffb400000000
-DATA constantfffffb400000000<>+24(SB)/8, $0x0fffffb400000000
-GLOBL constantfffffb400000000<>(SB), RODATA|NOPTR, $32
+DATA constantb0fbffffffffffeb<>+0(SB)/8, $0xb0fbffffffffffeb
+DATA constantb0fbffffffffffeb<>+8(SB)/8, $0xb0fbffffffffffeb
+DATA constantb0fbffffffffffeb<>+16(SB)/8, $0xb0fbffffffffffeb
+DATA constantb0fbffffffffffeb<>+24(SB)/8, $0xb0fbffffffffffeb
+GLOBL constantb0fbffffffffffeb<>(SB), RODATA|NOPTR, $32
 
-DATA constant7fffffc00000000<>+0(SB)/8, $0x07fffffc00000000
-DATA constant7fffffc00000000<>+8(SB)/8, $0x07fffffc00000000
-DATA constant7fffffc00000000<>+16(SB)/8, $0x07fffffc00000000
-DATA constant7fffffc00000000<>+24(SB)/8, $0x07fffffc00000000
-GLOBL constant7fffffc00000000<>(SB), RODATA|NOPTR, $32
+DATA constant5d63fffffffffff4<>+0(SB)/8, $0x5d63fffffffffff4
+DATA constant5d63fffffffffff4<>+8(SB)/8, $0x5d63fffffffffff4
+DATA constant5d63fffffffffff4<>+16(SB)/8, $0x5d63fffffffffff4
+DATA constant5d63fffffffffff4<>+24(SB)/8, $0x5d63fffffffffff4
+GLOBL constant5d63fffffffffff4<>(SB), RODATA|NOPTR, $32
 
-DATA constantffffffc00000000<>+0(SB)/8, $0x0ffffffc00000000
-DATA constantffffffc00000000<>+8(SB)/8, $0x0ffffffc00000000
-DATA constantffffffc00000000<>+16(SB)/8, $0x0ffffffc00000000
-DATA constantffffffc00000000<>+24(SB)/8, $0x0ffffffc00000000
-GLOBL constantffffffc00000000<>(SB), RODATA|NOPTR, $32
+DATA constant803ffffffffed00<>+0(SB)/8, $0x0803ffffffffed00
+DATA constant803ffffffffed00<>+8(SB)/8, $0x0803ffffffffed00
+DATA constant803ffffffffed00<>+16(SB)/8, $0x0803ffffffffed00
+DATA constant803ffffffffed00<>+24(SB)/8, $0x0803ffffffffed00
+GLOBL constant803ffffffffed00<>(SB), RODATA|NOPTR, $32
 
-// func doublePointsAVX2(point *uint64, count int, lanes int)
-// Requires: AVX, AVX2
-TEXT ·doublePointsAVX2(SB), $3648-24
+DATA constant803ffffffffff00<>+0(SB)/8, $0x0803ffffffffff00
+DATA constant803ffffffffff00<>+8(SB)/8, $0x0803ffffffffff00
+DATA constant803ffffffffff00<>+16(SB)/8, $0x0803ffffffffff00
+DATA constant803ffffffffff00<>+24(SB)/8, $0x0803ffffffffff00
+GLOBL constant803ffffffffff00<>(SB), RODATA|NOPTR, $32
+
+DATA constant5783ffffffffff8e<>+0(SB)/8, $0x5783ffffffffff8e
+DATA constant5783ffffffffff8e<>+8(SB)/8, $0x5783ffffffffff8e
+DATA constant5783ffffffffff8e<>+16(SB)/8, $0x5783ffffffffff8e
+DATA constant5783ffffffffff8e<>+24(SB)/8, $0x5783ffffffffff8e
+GLOBL constant5783ffffffffff8e<>(SB), RODATA|NOPTR, $32
+
+DATA constantb053ffffffffffb2<>+0(SB)/8, $0xb053ffffffffffb2
+DATA constantb053ffffffffffb2<>+8(SB)/8, $0xb053ffffffffffb2
+DATA constantb053ffffffffffb2<>+16(SB)/8, $0xb053ffffffffffb2
+DATA constantb053ffffffffffb2<>+24(SB)/8, $0xb053ffffffffffb2
+GLOBL constantb053ffffffffffb2<>(SB), RODATA|NOPTR, $32
+
+DATA constant923ffffffffffc4<>+0(SB)/8, $0x0923ffffffffffc4
+DATA constant923ffffffffffc4<>+8(SB)/8, $0x0923ffffffffffc4
+DATA constant923ffffffffffc4<>+16(SB)/8, $0x0923ffffffffffc4
+DATA constant923ffffffffffc4<>+24(SB)/8, $0x0923ffffffffffc4
+GLOBL constant923ffffffffffc4<>(SB), RODATA|NOPTR, $32
+
+DATA constant61f3ffffffffffd6<>+0(SB)/8, $0x61f3ffffffffffd6
+DATA constant61f3ffffffffffd6<>+8(SB)/8, $0x61f3ffffffffffd6
+DATA constant61f3ffffffffffd6<>+16(SB)/8, $0x61f3ffffffffffd6
+DATA constant61f3ffffffffffd6<>+24(SB)/8, $0x61f3ffffffffffd6
+GLOBL constant61f3ffffffffffd6<>(SB), RODATA|NOPTR, $32
+
+DATA constantbac3ffffffffffe8<>+0(SB)/8, $0xbac3ffffffffffe8
+DATA constantbac3ffffffffffe8<>+8(SB)/8, $0xbac3ffffffffffe8
+DATA constantbac3ffffffffffe8<>+16(SB)/8, $0xbac3ffffffffffe8
+DATA constantbac3ffffffffffe8<>+24(SB)/8, $0xbac3ffffffffffe8
+GLOBL constantbac3ffffffffffe8<>(SB), RODATA|NOPTR, $32
+
+DATA constantb53bffffffffedab<>+0(SB)/8, $0xb53bffffffffedab
+DATA constantb53bffffffffedab<>+8(SB)/8, $0xb53bffffffffedab
+DATA constantb53bffffffffedab<>+16(SB)/8, $0xb53bffffffffedab
+DATA constantb53bffffffffedab<>+24(SB)/8, $0xb53bffffffffedab
+GLOBL constantb53bffffffffedab<>(SB), RODATA|NOPTR, $32
+
+DATA constant615bffffffffff09<>+0(SB)/8, $0x615bffffffffff09
+DATA constant615bffffffffff09<>+8(SB)/8, $0x615bffffffffff09
+DATA constant615bffffffffff09<>+16(SB)/8, $0x615bffffffffff09
+DATA constant615bffffffffff09<>+24(SB)/8, $0x615bffffffffff09
+GLOBL constant615bffffffffff09<>(SB), RODATA|NOPTR, $32
+
+DATA constantd7bffffffffff09<>+0(SB)/8, $0x0d7bffffffffff09
+DATA constantd7bffffffffff09<>+8(SB)/8, $0x0d7bffffffffff09
+DATA constantd7bffffffffff09<>+16(SB)/8, $0x0d7bffffffffff09
+DATA constantd7bffffffffff09<>+24(SB)/8, $0x0d7bffffffffff09
+GLOBL constantd7bffffffffff09<>(SB), RODATA|NOPTR, $32
+
+DATA constantb99bffffffffff09<>+0(SB)/8, $0xb99bffffffffff09
+DATA constantb99bffffffffff09<>+8(SB)/8, $0xb99bffffffffff09
+DATA constantb99bffffffffff09<>+16(SB)/8, $0xb99bffffffffff09
+DATA constantb99bffffffffff09<>+24(SB)/8, $0xb99bffffffffff09
+GLOBL constantb99bffffffffff09<>(SB), RODATA|NOPTR, $32
+
+DATA constant65bbffffffffff09<>+0(SB)/8, $0x65bbffffffffff09
+DATA constant65bbffffffffff09<>+8(SB)/8, $0x65bbffffffffff09
+DATA constant65bbffffffffff09<>+16(SB)/8, $0x65bbffffffffff09
+DATA constant65bbffffffffff09<>+24(SB)/8, $0x65bbffffffffff09
+GLOBL constant65bbffffffffff09<>(SB), RODATA|NOPTR, $32
+
+DATA constant1cbfffffffffe71<>+0(SB)/8, $0x01cbfffffffffe71
+DATA constant1cbfffffffffe71<>+8(SB)/8, $0x01cbfffffffffe71
+DATA constant1cbfffffffffe71<>+16(SB)/8, $0x01cbfffffffffe71
+DATA constant1cbfffffffffe71<>+24(SB)/8, $0x01cbfffffffffe71
+GLOBL constant1cbfffffffffe71<>(SB), RODATA|NOPTR, $32
+
+DATA constant74bffffffffff5b<>+0(SB)/8, $0x074bffffffffff5b
+DATA constant74bffffffffff5b<>+8(SB)/8, $0x074bffffffffff5b
+DATA constant74bffffffffff5b<>+16(SB)/8, $0x074bffffffffff5b
+DATA constant74bffffffffff5b<>+24(SB)/8, $0x074bffffffffff5b
+GLOBL constant74bffffffffff5b<>(SB), RODATA|NOPTR, $32
+
+DATA constantccbffffffffff7f<>+0(SB)/8, $0x0ccbffffffffff7f
+DATA constantccbffffffffff7f<>+8(SB)/8, $0x0ccbffffffffff7f
+DATA constantccbffffffffff7f<>+16(SB)/8, $0x0ccbffffffffff7f
+DATA constantccbffffffffff7f<>+24(SB)/8, $0x0ccbffffffffff7f
+GLOBL constantccbffffffffff7f<>(SB), RODATA|NOPTR, $32
+
+DATA constant124bffffffffffa3<>+0(SB)/8, $0x124bffffffffffa3
+DATA constant124bffffffffffa3<>+8(SB)/8, $0x124bffffffffffa3
+DATA constant124bffffffffffa3<>+16(SB)/8, $0x124bffffffffffa3
+DATA constant124bffffffffffa3<>+24(SB)/8, $0x124bffffffffffa3
+GLOBL constant124bffffffffffa3<>(SB), RODATA|NOPTR, $32
+
+DATA constant17cbffffffffffc7<>+0(SB)/8, $0x17cbffffffffffc7
+DATA constant17cbffffffffffc7<>+8(SB)/8, $0x17cbffffffffffc7
+DATA constant17cbffffffffffc7<>+16(SB)/8, $0x17cbffffffffffc7
+DATA constant17cbffffffffffc7<>+24(SB)/8, $0x17cbffffffffffc7
+GLOBL constant17cbffffffffffc7<>(SB), RODATA|NOPTR, $32
+
+DATA constant1747ffffffffff55<>+0(SB)/8, $0x1747ffffffffff55
+DATA constant1747ffffffffff55<>+8(SB)/8, $0x1747ffffffffff55
+DATA constant1747ffffffffff55<>+16(SB)/8, $0x1747ffffffffff55
+DATA constant1747ffffffffff55<>+24(SB)/8, $0x1747ffffffffff55
+GLOBL constant1747ffffffffff55<>(SB), RODATA|NOPTR, $32
+
+DATA constanta27ffffffffffc1<>+0(SB)/8, $0x0a27ffffffffffc1
+DATA constanta27ffffffffffc1<>+8(SB)/8, $0x0a27ffffffffffc1
+DATA constanta27ffffffffffc1<>+16(SB)/8, $0x0a27ffffffffffc1
+DATA constanta27ffffffffffc1<>+24(SB)/8, $0x0a27ffffffffffc1
+GLOBL constanta27ffffffffffc1<>(SB), RODATA|NOPTR, $32
+
+DATA constantc3afffffffffffcf<>+0(SB)/8, $0xc3afffffffffffcf
+DATA constantc3afffffffffffcf<>+8(SB)/8, $0xc3afffffffffffcf
+DATA constantc3afffffffffffcf<>+16(SB)/8, $0xc3afffffffffffcf
+DATA constantc3afffffffffffcf<>+24(SB)/8, $0xc3afffffffffffcf
+GLOBL constantc3afffffffffffcf<>(SB), RODATA|NOPTR, $32
+
+DATA constantb68fffffffffffdc<>+0(SB)/8, $0xb68fffffffffffdc
+DATA constantb68fffffffffffdc<>+8(SB)/8, $0xb68fffffffffffdc
+DATA constantb68fffffffffffdc<>+16(SB)/8, $0xb68fffffffffffdc
+DATA constantb68fffffffffffdc<>+24(SB)/8, $0xb68fffffffffffdc
+GLOBL constantb68fffffffffffdc<>(SB), RODATA|NOPTR, $32
+
+DATA constant7017ffffffffffea<>+0(SB)/8, $0x7017ffffffffffea
+DATA constant7017ffffffffffea<>+8(SB)/8, $0x7017ffffffffffea
+DATA constant7017ffffffffffea<>+16(SB)/8, $0x7017ffffffffffea
+DATA constant7017ffffffffffea<>+24(SB)/8, $0x7017ffffffffffea
+GLOBL constant7017ffffffffffea<>(SB), RODATA|NOPTR, $32
+
+DATA constant3fffffffffff680<>+0(SB)/8, $0x03fffffffffff680
+DATA constant3fffffffffff680<>+8(SB)/8, $0x03fffffffffff680
+DATA constant3fffffffffff680<>+16(SB)/8, $0x03fffffffffff680
+DATA constant3fffffffffff680<>+24(SB)/8, $0x03fffffffffff680
+GLOBL constant3fffffffffff680<>(SB), RODATA|NOPTR, $32
+
+DATA constant3ffffffffffff80<>+0(SB)/8, $0x03ffffffffffff80
+DATA constant3ffffffffffff80<>+8(SB)/8, $0x03ffffffffffff80
+DATA constant3ffffffffffff80<>+16(SB)/8, $0x03ffffffffffff80
+DATA constant3ffffffffffff80<>+24(SB)/8, $0x03ffffffffffff80
+GLOBL constant3ffffffffffff80<>(SB), RODATA|NOPTR, $32
+
+DATA constant2e8ffffffffffeaa<>+0(SB)/8, $0x2e8ffffffffffeaa
+DATA constant2e8ffffffffffeaa<>+8(SB)/8, $0x2e8ffffffffffeaa
+DATA constant2e8ffffffffffeaa<>+16(SB)/8, $0x2e8ffffffffffeaa
+DATA constant2e8ffffffffffeaa<>+24(SB)/8, $0x2e8ffffffffffeaa
+GLOBL constant2e8ffffffffffeaa<>(SB), RODATA|NOPTR, $32
+
+DATA constant144fffffffffff82<>+0(SB)/8, $0x144fffffffffff82
+DATA constant144fffffffffff82<>+8(SB)/8, $0x144fffffffffff82
+DATA constant144fffffffffff82<>+16(SB)/8, $0x144fffffffffff82
+DATA constant144fffffffffff82<>+24(SB)/8, $0x144fffffffffff82
+GLOBL constant144fffffffffff82<>(SB), RODATA|NOPTR, $32
+
+DATA constant875fffffffffff9e<>+0(SB)/8, $0x875fffffffffff9e
+DATA constant875fffffffffff9e<>+8(SB)/8, $0x875fffffffffff9e
+DATA constant875fffffffffff9e<>+16(SB)/8, $0x875fffffffffff9e
+DATA constant875fffffffffff9e<>+24(SB)/8, $0x875fffffffffff9e
+GLOBL constant875fffffffffff9e<>(SB), RODATA|NOPTR, $32
+
+DATA constant6d1fffffffffffb8<>+0(SB)/8, $0x6d1fffffffffffb8
+DATA constant6d1fffffffffffb8<>+8(SB)/8, $0x6d1fffffffffffb8
+DATA constant6d1fffffffffffb8<>+16(SB)/8, $0x6d1fffffffffffb8
+DATA constant6d1fffffffffffb8<>+24(SB)/8, $0x6d1fffffffffffb8
+GLOBL constant6d1fffffffffffb8<>(SB), RODATA|NOPTR, $32
+
+DATA constante02fffffffffffd4<>+0(SB)/8, $0xe02fffffffffffd4
+DATA constante02fffffffffffd4<>+8(SB)/8, $0xe02fffffffffffd4
+DATA constante02fffffffffffd4<>+16(SB)/8, $0xe02fffffffffffd4
+DATA constante02fffffffffffd4<>+24(SB)/8, $0xe02fffffffffffd4
+GLOBL constante02fffffffffffd4<>(SB), RODATA|NOPTR, $32
+
+// func doubleAndAddAVX2(point *uint64, count int, addend *uint64, scales *uint64)
+// Requires: AVX, AVX2, FMA3
+TEXT ·doubleAndAddAVX2(SB), $1536-32
 	LEAQ 1407(SP), AX
 	ANDQ $-64, AX
 	MOVQ AX, CX
 	LEAQ 63(SP), AX
 	ANDQ $-64, AX
 	MOVQ point+0(FP), AX
-	MOVQ lanes+16(FP), DX
+	MOVQ count+8(FP), DX
 
 loop10:
-	MOVQ count+8(FP), BX
-	DECQ BX
-	JZ   last
-
-loop11:
-	VMOVDQU  320(AX), Y0
-	VPAND    constant3ffffff<>+0(SB), Y0, Y1
-	VPSRLQ   $0x1a, Y0, Y0
-	VPMULUDQ Y1, Y1, Y2
-	VPADDQ   Y1, Y1, Y1
-	VPMULUDQ Y1, Y0, Y3
-	VMOVDQU  384(AX), Y4
-	VPAND    constant3ffffff<>+0(SB), Y4, Y5
-	VPSRLQ   $0x1a, Y4, Y4
-	VPMULUDQ Y1, Y5, Y6
-	VPMULUDQ Y1, Y4, Y7
-	VMOVDQU  448(AX), Y8
-	VPAND    constant3ffffff<>+0(SB), Y8, Y9
-	VPSRLQ   $0x1a, Y8, Y8
-	VPMULUDQ Y1, Y9, Y10
-	VPMULUDQ Y1, Y8, Y11
-	VMOVDQU  512(AX), Y12
-	VPAND    constant3ffffff<>+0(SB), Y12, Y13
-	VPSRLQ   $0x1a, Y12, Y12
-	VPMULUDQ Y1, Y13, Y14
-	VPMULUDQ Y1, Y12, Y15
-	VMOVDQU  Y3, (CX)
-	VMOVDQU  576(AX), Y3
-	VMOVDQU  Y2, 32(CX)
-	VPAND    constant3ffffff<>+0(SB), Y3, Y2
-	VPSRLQ   $0x1a, Y3, Y3
-	VMOVDQU  Y2, 64(CX)
-	VPMULUDQ Y1, Y2, Y2
-	VPMULUDQ Y1, Y3, Y1
-	VMOVDQU  Y3, 96(CX)
-	VPADDQ   Y0, Y0, Y3
-	VPMULUDQ Y3, Y0, Y0
-	VPADDQ   Y6, Y0, Y0
-	VPMULUDQ Y3, Y5, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPADDQ   Y4, Y4, Y7
-	VMOVDQU  Y6, 128(CX)
-	VPMULUDQ Y3, Y7, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ Y3, Y9, Y10
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y8, Y8, Y11
-	VMOVDQU  Y0, 160(CX)
-	VPMULUDQ Y3, Y11, Y0
-	VPADDQ   Y14, Y0, Y0
-	VPMULUDQ Y3, Y13, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPADDQ   Y12, Y12, Y15
-	VMOVDQU  Y15, 192(CX)
-	VPMULUDQ Y3, Y15, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ 64(CX), Y3, Y15
-	VPADDQ   Y1, Y15, Y1
-	VMOVDQU  constant26<>+0(SB), Y15
-	VPMULUDQ 96(CX), Y15, Y15
-	VPMULUDQ Y3, Y15, Y3
-	VPADDQ   32(CX), Y3, Y3
-	VMOVDQU  Y11, 32(CX)
-	VPMULUDQ Y5, Y5, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPADDQ   Y5, Y5, Y11
-	VMOVDQU  Y6, 224(CX)
-	VPMULUDQ Y11, Y4, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ Y11, Y9, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ Y11, Y8, Y10
-	VPADDQ   Y14, Y10, Y10
-	VPMULUDQ Y11, Y13, Y14
-	VPADDQ   Y2, Y14, Y2
-	VPMULUDQ Y11, Y12, Y14
-	VPADDQ   Y1, Y14, Y1
-	VMOVDQU  constant13<>+0(SB), Y14
-	VMOVDQU  Y6, 256(CX)
-	VPMULUDQ 64(CX), Y14, Y6
-	VPMULUDQ Y11, Y6, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ Y5, Y15, Y5
-	VPADDQ   (CX), Y5, Y5
-	VPMULUDQ Y7, Y4, Y4
-	VPADDQ   Y0, Y4, Y0
-	VPMULUDQ Y7, Y9, Y4
-	VPADDQ   Y10, Y4, Y4
-	VPMULUDQ 32(CX), Y7, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ Y7, Y13, Y10
-	VPADDQ   Y1, Y10, Y1
-	VPMULUDQ constant26<>+0(SB), Y12, Y10
-	VPMULUDQ Y7, Y10, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ Y7, Y6, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPMULUDQ Y7, Y15, Y7
-	VPADDQ   160(CX), Y7, Y7
-	VPMULUDQ Y9, Y9, Y11
-	VPADDQ   Y2, Y11, Y2
-	VPADDQ   Y9, Y9, Y11
-	VMOVDQU  Y2, (CX)
-	VPMULUDQ Y11, Y8, Y2
-	VPADDQ   Y1, Y2, Y1
-	VPMULUDQ Y13, Y14, Y2
-	VMOVDQU  Y1, 160(CX)
-	VPMULUDQ Y11, Y2, Y1
-	VPADDQ   Y3, Y1, Y1
-	VPMULUDQ Y9, Y10, Y3
-	VPADDQ   Y5, Y3, Y3
-	VPMULUDQ Y11, Y6, Y5
-	VPADDQ   Y7, Y5, Y5
-	VPMULUDQ Y9, Y15, Y7
-	VPADDQ   128(CX), Y7, Y7
-	VPMULUDQ constant26<>+0(SB), Y8, Y9
-	VPMULUDQ Y8, Y9, Y8
-	VPADDQ   Y1, Y8, Y1
-	VMOVDQU  32(CX), Y8
-	VPMULUDQ Y8, Y2, Y9
-	VPADDQ   Y3, Y9, Y3
-	VPMULUDQ Y8, Y10, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPMULUDQ Y8, Y6, Y9
-	VPADDQ   Y7, Y9, Y7
-	VPMULUDQ Y8, Y15, Y8
-	VPADDQ   224(CX), Y8, Y8
-	VPMULUDQ Y13, Y2, Y2
-	VPADDQ   Y5, Y2, Y2
-	VPMULUDQ Y13, Y10, Y5
-	VPADDQ   Y7, Y5, Y5
-	VPADDQ   Y13, Y13, Y7
-	VPMULUDQ Y7, Y6, Y7
-	VPADDQ   Y8, Y7, Y7
-	VPMULUDQ Y13, Y15, Y8
-	VPADDQ   256(CX), Y8, Y8
-	VPMULUDQ Y12, Y10, Y9
-	VPADDQ   Y7, Y9, Y7
-	VMOVDQU  192(CX), Y9
-	VPMULUDQ Y9, Y6, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPMULUDQ Y9, Y15, Y9
-	VPADDQ   Y0, Y9, Y0
-	VMOVDQU  64(CX), Y9
-	VPMULUDQ Y9, Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPMULUDQ Y9, Y15, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ 96(CX), Y15, Y6
-	VPADDQ   (CX), Y6, Y6
-	VMOVDQU  (AX), Y9
-	VPAND    constant3ffffff<>+0(SB), Y9, Y10
-	VPSRLQ   $0x1a, Y9, Y9
-	VPMULUDQ Y10, Y10, Y11
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ Y10, Y9, Y12
-	VMOVDQU  64(AX), Y13
-	VPAND    constant3ffffff<>+0(SB), Y13, Y15
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  Y6, (CX)
-	VPMULUDQ Y10, Y15, Y6
-	VMOVDQU  Y4, 32(CX)
-	VPMULUDQ Y10, Y13, Y4
-	VMOVDQU  Y0, 64(CX)
-	VMOVDQU  128(AX), Y0
-	VMOVDQU  Y8, 96(CX)
-	VPAND    constant3ffffff<>+0(SB), Y0, Y8
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y7, 128(CX)
-	VPMULUDQ Y10, Y8, Y7
-	VMOVDQU  Y5, 192(CX)
-	VPMULUDQ Y10, Y0, Y5
-	VMOVDQU  Y2, 224(CX)
-	VMOVDQU  192(AX), Y2
-	VMOVDQU  Y3, 256(CX)
-	VPAND    constant3ffffff<>+0(SB), Y2, Y3
-	VPSRLQ   $0x1a, Y2, Y2
-	VMOVDQU  Y1, 288(CX)
-	VPMULUDQ Y10, Y3, Y1
-	VMOVDQU  Y12, 320(CX)
-	VPMULUDQ Y10, Y2, Y12
-	VMOVDQU  256(AX), Y14
-	VMOVDQU  Y11, 352(CX)
-	VPAND    constant3ffffff<>+0(SB), Y14, Y11
-	VPSRLQ   $0x1a, Y14, Y14
-	VMOVDQU  Y11, 384(CX)
-	VPMULUDQ Y10, Y11, Y11
-	VPMULUDQ Y10, Y14, Y10
-	VMOVDQU  Y14, 416(CX)
-	VPADDQ   Y9, Y9, Y14
-	VPMULUDQ Y14, Y9, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPMULUDQ Y14, Y15, Y9
-	VPADDQ   Y4, Y9, Y4
-	VPADDQ   Y13, Y13, Y9
-	VMOVDQU  Y4, 448(CX)
-	VPMULUDQ Y14, Y9, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPMULUDQ Y14, Y8, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPADDQ   Y0, Y0, Y7
-	VMOVDQU  Y6, 480(CX)
-	VPMULUDQ Y14, Y7, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ Y14, Y3, Y6
-	VPADDQ   Y12, Y6, Y6
-	VPADDQ   Y2, Y2, Y12
-	VMOVDQU  Y12, 512(CX)
-	VPMULUDQ Y14, Y12, Y12
-	VPADDQ   Y11, Y12, Y11
-	VPMULUDQ 384(CX), Y14, Y12
-	VPADDQ   Y10, Y12, Y10
-	VMOVDQU  constant26<>+0(SB), Y12
-	VPMULUDQ 416(CX), Y12, Y12
-	VPMULUDQ Y14, Y12, Y14
-	VPADDQ   352(CX), Y14, Y14
-	VMOVDQU  Y7, 352(CX)
-	VPMULUDQ Y15, Y15, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPADDQ   Y15, Y15, Y7
-	VMOVDQU  Y4, 544(CX)
-	VPMULUDQ Y7, Y13, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ Y7, Y8, Y5
-	VPADDQ   Y1, Y5, Y1
-	VPMULUDQ Y7, Y0, Y5
-	VPADDQ   Y6, Y5, Y5
-	VPMULUDQ Y7, Y3, Y6
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ Y7, Y2, Y11
-	VPADDQ   Y10, Y11, Y10
-	VMOVDQU  constant13<>+0(SB), Y11
-	VMOVDQU  Y4, 576(CX)
-	VPMULUDQ 384(CX), Y11, Y4
-	VPMULUDQ Y7, Y4, Y7
-	VPADDQ   Y14, Y7, Y7
-	VPMULUDQ Y15, Y12, Y14
-	VPADDQ   320(CX), Y14, Y14
-	VPMULUDQ Y9, Y13, Y13
-	VPADDQ   Y1, Y13, Y1
-	VPMULUDQ Y9, Y8, Y13
-	VPADDQ   Y5, Y13, Y5
-	VPMULUDQ 352(CX), Y9, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ Y9, Y3, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ constant26<>+0(SB), Y2, Y13
-	VPMULUDQ Y9, Y13, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y9, Y4, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y9, Y12, Y9
-	VPADDQ   480(CX), Y9, Y9
-	VPMULUDQ Y8, Y8, Y15
-	VPADDQ   Y6, Y15, Y6
-	VPADDQ   Y8, Y8, Y15
-	VMOVDQU  Y6, 320(CX)
-	VPMULUDQ Y15, Y0, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ Y3, Y11, Y10
-	VPMULUDQ Y15, Y10, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ Y8, Y13, Y11
-	VPADDQ   Y14, Y11, Y11
-	VPMULUDQ Y15, Y4, Y14
-	VPADDQ   Y9, Y14, Y9
-	VPMULUDQ Y8, Y12, Y8
-	VPADDQ   448(CX), Y8, Y8
-	VPMULUDQ constant26<>+0(SB), Y0, Y14
-	VPMULUDQ Y0, Y14, Y0
-	VPADDQ   Y7, Y0, Y0
-	VMOVDQU  352(CX), Y7
-	VPMULUDQ Y7, Y10, Y14
-	VPADDQ   Y11, Y14, Y11
-	VPMULUDQ Y7, Y13, Y14
-	VPADDQ   Y9, Y14, Y9
-	VPMULUDQ Y7, Y4, Y14
-	VPADDQ   Y8, Y14, Y8
-	VPMULUDQ Y7, Y12, Y7
-	VPADDQ   544(CX), Y7, Y7
-	VPMULUDQ Y3, Y10, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y3, Y13, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPADDQ   Y3, Y3, Y10
-	VPMULUDQ Y10, Y4, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPMULUDQ Y3, Y12, Y3
-	VPADDQ   576(CX), Y3, Y3
-	VPMULUDQ Y2, Y13, Y2
-	VPADDQ   Y7, Y2, Y2
-	VMOVDQU  512(CX), Y7
-	VPMULUDQ Y7, Y4, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPMULUDQ Y7, Y12, Y7
-	VPADDQ   Y1, Y7, Y1
-	VMOVDQU  384(CX), Y7
-	VPMULUDQ Y7, Y4, Y4
-	VPADDQ   Y1, Y4, Y1
-	VPMULUDQ Y7, Y12, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ 416(CX), Y12, Y5
-	VPADDQ   320(CX), Y5, Y5
-	VMOVDQU  288(CX), Y7
-	VPADDQ   constant1fffff6800000000<>+0(SB), Y7, Y10
-	VPSUBQ   Y0, Y10, Y10
-	VMOVDQU  constantffffff800000000<>+0(SB), Y12
-	VPADDQ   256(CX), Y12, Y13
-	VPSUBQ   Y11, Y13, Y13
-	VMOVDQU  constant1ffffff800000000<>+0(SB), Y14
-	VPADDQ   224(CX), Y14, Y15
-	VPSUBQ   Y9, Y15, Y15
-	VMOVDQU  Y9, 320(CX)
-	VPADDQ   192(CX), Y12, Y9
-	VPSUBQ   Y8, Y9, Y9
-	VMOVDQU  Y8, 352(CX)
-	VPADDQ   128(CX), Y14, Y8
-	VPSUBQ   Y2, Y8, Y8
-	VMOVDQU  Y2, 384(CX)
-	VPADDQ   96(CX), Y12, Y2
-	VPSUBQ   Y3, Y2, Y2
-	VMOVDQU  Y3, 416(CX)
-	VPADDQ   64(CX), Y14, Y3
-	VPSUBQ   Y1, Y3, Y3
-	VMOVDQU  Y1, 448(CX)
-	VPADDQ   32(CX), Y12, Y1
-	VPSUBQ   Y4, Y1, Y1
-	VPADDQ   (CX), Y14, Y14
-	VPSUBQ   Y5, Y14, Y14
-	VPADDQ   160(CX), Y12, Y12
-	VPSUBQ   Y6, Y12, Y12
-	VMOVDQU  Y6, 480(CX)
-	VPSRLQ   $0x1a, Y10, Y6
-	VPAND    constant3ffffff<>+0(SB), Y10, Y10
-	VPADDQ   Y13, Y6, Y6
-	VPSRLQ   $0x19, Y2, Y13
-	VMOVDQU  Y5, 512(CX)
-	VMOVDQU  constant1ffffff<>+0(SB), Y5
-	VPAND    Y5, Y2, Y2
-	VPADDQ   Y3, Y13, Y3
-	VPSRLQ   $0x19, Y6, Y13
-	VPAND    Y6, Y5, Y6
-	VPADDQ   Y15, Y13, Y13
-	VPSRLQ   $0x1a, Y3, Y15
-	VMOVDQU  Y4, 544(CX)
-	VMOVDQU  constant3ffffff<>+0(SB), Y4
-	VPAND    Y4, Y3, Y3
-	VPADDQ   Y1, Y15, Y1
-	VPSRLQ   $0x1a, Y13, Y15
-	VPAND    Y13, Y4, Y13
-	VPADDQ   Y9, Y15, Y9
-	VPSRLQ   $0x19, Y1, Y15
-	VPAND    Y1, Y5, Y1
-	VPADDQ   Y14, Y15, Y14
-	VPSRLQ   $0x19, Y9, Y15
-	VPAND    Y9, Y5, Y9
-	VPADDQ   Y8, Y15, Y8
-	VPSRLQ   $0x1a, Y14, Y15
-	VPAND    Y14, Y4, Y14
-	VPADDQ   Y12, Y15, Y12
-	VPSRLQ   $0x1a, Y8, Y15
-	VPAND    Y8, Y4, Y8
-	VPADDQ   Y2, Y15, Y2
-	VPSRLQ   $0x19, Y12, Y15
-	VPAND    Y12, Y5, Y12
-	VPADDQ   Y10, Y15, Y10
-	VMOVDQU  Y12, 576(CX)
-	VPADDQ   Y15, Y15, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPSLLQ   $0x04, Y15, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPSRLQ   $0x19, Y2, Y12
-	VPAND    Y2, Y5, Y2
-	VPADDQ   Y3, Y12, Y3
-	VPSRLQ   $0x1a, Y10, Y12
-	VPAND    Y10, Y4, Y10
-	VPADDQ   Y6, Y12, Y6
-	VPADDQ   Y7, Y0, Y0
-	VPADDQ   256(CX), Y11, Y7
-	VMOVDQU  320(CX), Y11
-	VPADDQ   224(CX), Y11, Y11
-	VMOVDQU  352(CX), Y12
-	VPADDQ   192(CX), Y12, Y12
-	VMOVDQU  384(CX), Y15
-	VPADDQ   128(CX), Y15, Y15
-	VMOVDQU  Y1, 128(CX)
-	VMOVDQU  416(CX), Y1
-	VPADDQ   96(CX), Y1, Y1
-	VMOVDQU  Y2, 96(CX)
-	VMOVDQU  448(CX), Y2
-	VPADDQ   64(CX), Y2, Y2
-	VMOVDQU  Y9, 64(CX)
-	VMOVDQU  544(CX), Y9
-	VPADDQ   32(CX), Y9, Y9
-	VMOVDQU  Y6, 32(CX)
-	VMOVDQU  512(CX), Y6
-	VPADDQ   (CX), Y6, Y6
-	VMOVDQU  Y14, (CX)
-	VMOVDQU  480(CX), Y14
-	VPADDQ   160(CX), Y14, Y14
-	VMOVDQU  Y3, 160(CX)
-	VPSRLQ   $0x1a, Y0, Y3
-	VPAND    Y0, Y4, Y0
-	VPADDQ   Y7, Y3, Y3
-	VPSRLQ   $0x19, Y1, Y7
-	VPAND    Y1, Y5, Y1
-	VPADDQ   Y2, Y7, Y2
-	VPSRLQ   $0x19, Y3, Y7
-	VPAND    Y3, Y5, Y3
-	VPADDQ   Y11, Y7, Y7
-	VPSRLQ   $0x1a, Y2, Y11
-	VPAND    Y2, Y4, Y2
-	VPADDQ   Y9, Y11, Y9
-	VPSRLQ   $0x1a, Y7, Y11
-	VPAND    Y7, Y4, Y7
-	VPADDQ   Y12, Y11, Y11
-	VPSRLQ   $0x19, Y9, Y12
-	VPAND    Y9, Y5, Y9
-	VPADDQ   Y6, Y12, Y6
-	VPSRLQ   $0x19, Y11, Y12
-	VPAND    Y11, Y5, Y11
-	VPADDQ   Y15, Y12, Y12
-	VPSRLQ   $0x1a, Y6, Y15
-	VPAND    Y6, Y4, Y6
-	VPADDQ   Y14, Y15, Y14
-	VPSRLQ   $0x1a, Y12, Y15
-	VPAND    Y12, Y4, Y12
-	VPADDQ   Y1, Y15, Y1
-	VPSRLQ   $0x19, Y14, Y15
-	VPAND    Y14, Y5, Y14
-	VPMULUDQ constant13<>+0(SB), Y15, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPSRLQ   $0x19, Y1, Y15
-	VPAND    Y1, Y5, Y1
-	VPADDQ   Y2, Y15, Y2
-	VPSRLQ   $0x1a, Y0, Y15
-	VPAND    Y0, Y4, Y0
-	VPADDQ   Y3, Y15, Y3
-	VMOVDQU  (AX), Y15
-	VMOVDQU  Y8, 192(CX)
-	VPAND    Y15, Y4, Y8
-	VPSRLQ   $0x1a, Y15, Y15
-	VMOVDQU  Y13, 224(CX)
-	VMOVDQU  64(AX), Y13
-	VMOVDQU  Y10, 256(CX)
-	VPAND    Y13, Y4, Y10
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  Y14, 288(CX)
-	VMOVDQU  128(AX), Y14
-	VMOVDQU  Y9, 320(CX)
-	VPAND    Y14, Y4, Y9
-	VPSRLQ   $0x1a, Y14, Y14
-	VMOVDQU  Y1, 352(CX)
-	VMOVDQU  192(AX), Y1
-	VMOVDQU  Y11, 384(CX)
-	VPAND    Y1, Y4, Y11
-	VPSRLQ   $0x1a, Y1, Y1
-	VMOVDQU  Y3, 416(CX)
-	VMOVDQU  256(AX), Y3
-	VMOVDQU  Y6, 448(CX)
-	VPAND    Y3, Y4, Y6
-	VPSRLQ   $0x1a, Y3, Y3
-	VMOVDQU  Y2, 480(CX)
-	VMOVDQU  320(AX), Y2
-	VMOVDQU  Y12, 512(CX)
-	VPAND    Y2, Y4, Y12
-	VPSRLQ   $0x1a, Y2, Y2
-	VMOVDQU  Y7, 544(CX)
-	VPMULUDQ Y8, Y12, Y7
-	VMOVDQU  Y0, 608(CX)
-	VPMULUDQ Y10, Y12, Y0
-	VPMULUDQ Y9, Y12, Y5
-	VMOVDQU  Y3, 640(CX)
-	VPMULUDQ Y11, Y12, Y3
-	VMOVDQU  Y12, 672(CX)
-	VPMULUDQ Y6, Y12, Y12
-	VMOVDQU  Y1, 704(CX)
-	VMOVDQU  384(AX), Y1
-	VMOVDQU  Y14, 736(CX)
-	VPAND    Y1, Y4, Y14
-	VPSRLQ   $0x1a, Y1, Y1
-	VMOVDQU  Y1, 768(CX)
-	VPMULUDQ Y8, Y14, Y1
-	VPADDQ   Y0, Y1, Y0
-	VPMULUDQ Y10, Y14, Y1
-	VPADDQ   Y5, Y1, Y1
-	VPMULUDQ Y9, Y14, Y5
-	VPADDQ   Y3, Y5, Y3
-	VPMULUDQ Y11, Y14, Y5
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ constant13<>+0(SB), Y14, Y12
-	VPMULUDQ Y6, Y12, Y12
-	VPADDQ   Y7, Y12, Y7
-	VMOVDQU  448(AX), Y12
-	VMOVDQU  Y14, 800(CX)
-	VPAND    Y12, Y4, Y14
-	VPSRLQ   $0x1a, Y12, Y12
-	VMOVDQU  Y12, 832(CX)
-	VPMULUDQ Y8, Y14, Y12
-	VPADDQ   Y1, Y12, Y1
-	VPMULUDQ Y10, Y14, Y12
-	VPADDQ   Y3, Y12, Y3
-	VPMULUDQ Y9, Y14, Y12
-	VPADDQ   Y5, Y12, Y5
-	VPMULUDQ constant13<>+0(SB), Y14, Y12
-	VMOVDQU  Y14, 864(CX)
-	VPMULUDQ Y11, Y12, Y14
-	VPADDQ   Y7, Y14, Y7
-	VPMULUDQ Y6, Y12, Y12
-	VPADDQ   Y0, Y12, Y0
-	VMOVDQU  512(AX), Y12
-	VPAND    Y12, Y4, Y14
-	VPSRLQ   $0x1a, Y12, Y12
-	VMOVDQU  Y12, 896(CX)
-	VPMULUDQ Y8, Y14, Y12
-	VPADDQ   Y3, Y12, Y3
-	VPMULUDQ Y10, Y14, Y12
-	VPADDQ   Y5, Y12, Y5
-	VPMULUDQ constant13<>+0(SB), Y14, Y12
-	VMOVDQU  Y14, 928(CX)
-	VPMULUDQ Y9, Y12, Y14
-	VPADDQ   Y7, Y14, Y7
-	VPMULUDQ Y11, Y12, Y14
-	VPADDQ   Y0, Y14, Y0
-	VPMULUDQ Y6, Y12, Y12
-	VPADDQ   Y1, Y12, Y1
-	VMOVDQU  576(AX), Y12
-	VPAND    Y12, Y4, Y14
-	VPSRLQ   $0x1a, Y12, Y12
-	VPMULUDQ Y8, Y14, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ constant13<>+0(SB), Y14, Y5
-	VMOVDQU  Y4, 960(CX)
-	VPMULUDQ Y10, Y5, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPMULUDQ Y9, Y5, Y7
-	VPADDQ   Y0, Y7, Y0
-	VPMULUDQ Y11, Y5, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPMULUDQ Y6, Y5, Y5
-	VPADDQ   Y3, Y5, Y3
-	VPMULUDQ Y15, Y2, Y5
-	VPMULUDQ Y13, Y2, Y7
-	VMOVDQU  Y3, 992(CX)
-	VPMULUDQ 736(CX), Y2, Y3
-	VMOVDQU  Y1, 1024(CX)
-	VPMULUDQ 704(CX), Y2, Y1
-	VMOVDQU  Y0, 1056(CX)
-	VPMULUDQ 640(CX), Y2, Y0
-	VMOVDQU  Y4, 1088(CX)
-	VMOVDQU  768(CX), Y4
-	VMOVDQU  Y14, 1120(CX)
-	VPMULUDQ Y4, Y15, Y14
-	VPADDQ   Y7, Y14, Y7
-	VPMULUDQ Y13, Y4, Y14
-	VPADDQ   Y3, Y14, Y3
-	VPMULUDQ 736(CX), Y4, Y14
-	VPADDQ   Y1, Y14, Y1
-	VPMULUDQ 704(CX), Y4, Y14
-	VPADDQ   Y0, Y14, Y0
-	VPMULUDQ constant13<>+0(SB), Y4, Y14
-	VPMULUDQ 640(CX), Y14, Y14
-	VPADDQ   Y5, Y14, Y5
-	VMOVDQU  832(CX), Y14
-	VPMULUDQ Y14, Y15, Y4
-	VPADDQ   Y3, Y4, Y3
-	VPMULUDQ Y13, Y14, Y4
-	VPADDQ   Y1, Y4, Y1
-	VPMULUDQ 736(CX), Y14, Y4
-	VPADDQ   Y0, Y4, Y0
-	VPMULUDQ constant13<>+0(SB), Y14, Y4
-	VPMULUDQ 704(CX), Y4, Y14
-	VPADDQ   Y5, Y14, Y5
-	VPMULUDQ 640(CX), Y4, Y4
-	VPADDQ   Y7, Y4, Y4
-	VMOVDQU  896(CX), Y7
-	VPMULUDQ Y7, Y15, Y14
-	VPADDQ   Y1, Y14, Y1
-	VPMULUDQ Y13, Y7, Y14
-	VPADDQ   Y0, Y14, Y0
-	VPMULUDQ constant13<>+0(SB), Y7, Y14
-	VPMULUDQ 736(CX), Y14, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPMULUDQ 704(CX), Y14, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPMULUDQ 640(CX), Y14, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ Y15, Y12, Y7
-	VPADDQ   Y0, Y7, Y0
-	VPMULUDQ constant13<>+0(SB), Y12, Y7
-	VPMULUDQ Y13, Y7, Y14
-	VPADDQ   Y5, Y14, Y5
-	VPMULUDQ 736(CX), Y7, Y14
-	VPADDQ   Y4, Y14, Y4
-	VPMULUDQ 704(CX), Y7, Y14
-	VPADDQ   Y3, Y14, Y3
-	VPMULUDQ 640(CX), Y7, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPADDQ   Y8, Y15, Y7
-	VPADDQ   Y10, Y13, Y8
-	VPADDQ   736(CX), Y9, Y9
-	VPADDQ   704(CX), Y11, Y10
-	VPADDQ   640(CX), Y6, Y6
-	VPADDQ   672(CX), Y2, Y2
-	VPMULUDQ Y7, Y2, Y11
-	VPMULUDQ Y8, Y2, Y13
-	VPMULUDQ Y9, Y2, Y14
-	VPMULUDQ Y10, Y2, Y15
-	VPMULUDQ Y6, Y2, Y2
-	VMOVDQU  Y1, 640(CX)
-	VMOVDQU  768(CX), Y1
-	VPADDQ   800(CX), Y1, Y1
-	VMOVDQU  Y3, 672(CX)
-	VPMULUDQ Y7, Y1, Y3
-	VPADDQ   Y13, Y3, Y3
-	VPMULUDQ Y8, Y1, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ Y9, Y1, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ Y10, Y1, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ constant13<>+0(SB), Y1, Y1
-	VPMULUDQ Y6, Y1, Y1
-	VPADDQ   Y11, Y1, Y1
-	VMOVDQU  832(CX), Y11
-	VPADDQ   864(CX), Y11, Y11
-	VPMULUDQ Y7, Y11, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y8, Y11, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y9, Y11, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ constant13<>+0(SB), Y11, Y11
-	VPMULUDQ Y10, Y11, Y15
-	VPADDQ   Y1, Y15, Y1
-	VPMULUDQ Y6, Y11, Y11
-	VPADDQ   Y3, Y11, Y3
-	VMOVDQU  896(CX), Y11
-	VPADDQ   928(CX), Y11, Y11
-	VPMULUDQ Y7, Y11, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y8, Y11, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ constant13<>+0(SB), Y11, Y11
-	VPMULUDQ Y9, Y11, Y15
-	VPADDQ   Y1, Y15, Y1
-	VPMULUDQ Y10, Y11, Y15
-	VPADDQ   Y3, Y15, Y3
-	VPMULUDQ Y6, Y11, Y11
-	VPADDQ   Y13, Y11, Y11
-	VPADDQ   1120(CX), Y12, Y12
-	VPMULUDQ Y7, Y12, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ constant13<>+0(SB), Y12, Y7
-	VPMULUDQ Y8, Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ Y9, Y7, Y8
-	VPADDQ   Y3, Y8, Y3
-	VPMULUDQ Y10, Y7, Y8
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ Y6, Y7, Y6
-	VPADDQ   Y14, Y6, Y6
-	VPADDQ   Y0, Y0, Y7
-	VPADDQ   1088(CX), Y7, Y9
-	VPADDQ   Y7, Y7, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPSLLQ   $0x04, Y7, Y7
-	VPADDQ   Y9, Y7, Y7
-	VPADDQ   1088(CX), Y5, Y9
-	VPSUBQ   Y9, Y1, Y1
-	VPADDQ   Y5, Y5, Y5
-	VMOVDQU  1056(CX), Y9
-	VPADDQ   Y9, Y5, Y5
-	VPADDQ   Y9, Y4, Y9
-	VPSUBQ   Y9, Y3, Y3
-	VPADDQ   Y4, Y4, Y4
-	VMOVDQU  1024(CX), Y9
-	VPADDQ   Y9, Y4, Y4
-	VMOVDQU  672(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSUBQ   Y9, Y8, Y8
-	VPADDQ   Y10, Y10, Y9
-	VMOVDQU  992(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  640(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPSUBQ   Y10, Y6, Y6
-	VPADDQ   Y11, Y11, Y10
-	VMOVDQU  960(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y11, Y0, Y0
-	VPSUBQ   Y0, Y2, Y0
-	VPADDQ   Y7, Y7, Y2
-	VPADDQ   Y1, Y1, Y1
-	VPADDQ   Y5, Y5, Y5
-	VPADDQ   Y3, Y3, Y3
-	VPADDQ   Y4, Y4, Y4
-	VPADDQ   Y8, Y8, Y7
-	VPADDQ   Y9, Y9, Y8
-	VPADDQ   Y6, Y6, Y6
-	VPADDQ   Y10, Y10, Y9
-	VPADDQ   Y0, Y0, Y0
-	VMOVDQU  640(AX), Y10
-	VPAND    constant3ffffff<>+0(SB), Y10, Y11
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ Y11, Y11, Y12
-	VPADDQ   Y11, Y11, Y11
-	VPMULUDQ Y11, Y10, Y13
-	VMOVDQU  704(AX), Y14
-	VPAND    constant3ffffff<>+0(SB), Y14, Y15
-	VPSRLQ   $0x1a, Y14, Y14
-	VMOVDQU  Y0, 640(CX)
-	VPMULUDQ Y11, Y15, Y0
-	VMOVDQU  Y4, 672(CX)
-	VPMULUDQ Y11, Y14, Y4
-	VMOVDQU  Y9, 704(CX)
-	VMOVDQU  768(AX), Y9
-	VMOVDQU  Y3, 736(CX)
-	VPAND    constant3ffffff<>+0(SB), Y9, Y3
-	VPSRLQ   $0x1a, Y9, Y9
-	VMOVDQU  Y6, 768(CX)
-	VPMULUDQ Y11, Y3, Y6
-	VMOVDQU  Y5, 800(CX)
-	VPMULUDQ Y11, Y9, Y5
-	VMOVDQU  Y8, 832(CX)
-	VMOVDQU  832(AX), Y8
-	VMOVDQU  Y7, 864(CX)
-	VPAND    constant3ffffff<>+0(SB), Y8, Y7
-	VPSRLQ   $0x1a, Y8, Y8
-	VMOVDQU  Y1, 896(CX)
-	VPMULUDQ Y11, Y7, Y1
-	VMOVDQU  Y2, 928(CX)
-	VPMULUDQ Y11, Y8, Y2
-	VMOVDQU  Y13, 960(CX)
-	VMOVDQU  896(AX), Y13
-	VMOVDQU  Y12, 992(CX)
-	VPAND    constant3ffffff<>+0(SB), Y13, Y12
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  Y12, 1024(CX)
-	VPMULUDQ Y11, Y12, Y12
-	VPMULUDQ Y11, Y13, Y11
-	VMOVDQU  Y13, 1056(CX)
-	VPADDQ   Y10, Y10, Y13
-	VPMULUDQ Y13, Y10, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ Y13, Y15, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPADDQ   Y14, Y14, Y10
-	VMOVDQU  Y4, 1088(CX)
-	VPMULUDQ Y13, Y10, Y4
-	VPADDQ   Y6, Y4, Y4
-	VPMULUDQ Y13, Y3, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPADDQ   Y9, Y9, Y6
-	VMOVDQU  Y0, 1120(CX)
-	VPMULUDQ Y13, Y6, Y0
-	VPADDQ   Y1, Y0, Y0
-	VPMULUDQ Y13, Y7, Y1
-	VPADDQ   Y2, Y1, Y1
-	VPADDQ   Y8, Y8, Y2
-	VMOVDQU  Y2, 1152(CX)
-	VPMULUDQ Y13, Y2, Y2
-	VPADDQ   Y12, Y2, Y2
-	VPMULUDQ 1024(CX), Y13, Y12
-	VPADDQ   Y11, Y12, Y11
-	VMOVDQU  constant26<>+0(SB), Y12
-	VPMULUDQ 1056(CX), Y12, Y12
-	VPMULUDQ Y13, Y12, Y13
-	VPADDQ   992(CX), Y13, Y13
-	VMOVDQU  Y6, 992(CX)
-	VPMULUDQ Y15, Y15, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPADDQ   Y15, Y15, Y6
-	VMOVDQU  Y4, 1184(CX)
-	VPMULUDQ Y6, Y14, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ Y6, Y3, Y5
-	VPADDQ   Y0, Y5, Y0
-	VPMULUDQ Y6, Y9, Y5
-	VPADDQ   Y1, Y5, Y1
-	VPMULUDQ Y6, Y7, Y5
-	VPADDQ   Y2, Y5, Y2
-	VPMULUDQ Y6, Y8, Y5
-	VPADDQ   Y11, Y5, Y5
-	VMOVDQU  constant13<>+0(SB), Y11
-	VMOVDQU  Y4, 1216(CX)
-	VPMULUDQ 1024(CX), Y11, Y4
-	VPMULUDQ Y6, Y4, Y6
-	VPADDQ   Y13, Y6, Y6
-	VPMULUDQ Y15, Y12, Y13
-	VPADDQ   960(CX), Y13, Y13
-	VPMULUDQ Y10, Y14, Y14
-	VPADDQ   Y0, Y14, Y0
-	VPMULUDQ Y10, Y3, Y14
-	VPADDQ   Y1, Y14, Y1
-	VPMULUDQ 992(CX), Y10, Y14
-	VPADDQ   Y2, Y14, Y2
-	VPMULUDQ Y10, Y7, Y14
-	VPADDQ   Y5, Y14, Y5
-	VPMULUDQ constant26<>+0(SB), Y8, Y14
-	VPMULUDQ Y10, Y14, Y15
-	VPADDQ   Y6, Y15, Y6
-	VPMULUDQ Y10, Y4, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y10, Y12, Y10
-	VPADDQ   1120(CX), Y10, Y10
-	VPMULUDQ Y3, Y3, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPADDQ   Y3, Y3, Y15
-	VMOVDQU  Y2, 960(CX)
-	VPMULUDQ Y15, Y9, Y2
-	VPADDQ   Y5, Y2, Y2
-	VPMULUDQ Y7, Y11, Y5
-	VMOVDQU  Y2, 1120(CX)
-	VPMULUDQ Y15, Y5, Y2
-	VPADDQ   Y6, Y2, Y2
-	VPMULUDQ Y3, Y14, Y6
-	VPADDQ   Y13, Y6, Y6
-	VPMULUDQ Y15, Y4, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ Y3, Y12, Y3
-	VPADDQ   1088(CX), Y3, Y3
-	VPMULUDQ constant26<>+0(SB), Y9, Y13
-	VPMULUDQ Y9, Y13, Y9
-	VPADDQ   Y2, Y9, Y2
-	VMOVDQU  992(CX), Y9
-	VPMULUDQ Y9, Y5, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ Y9, Y14, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ Y9, Y4, Y13
-	VPADDQ   Y3, Y13, Y3
-	VPMULUDQ Y9, Y12, Y9
-	VPADDQ   1184(CX), Y9, Y9
-	VPMULUDQ Y7, Y5, Y5
-	VPADDQ   Y10, Y5, Y5
-	VPMULUDQ Y7, Y14, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPADDQ   Y7, Y7, Y10
-	VPMULUDQ Y10, Y4, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y7, Y12, Y7
-	VPADDQ   1216(CX), Y7, Y7
-	VPMULUDQ Y8, Y14, Y8
-	VPADDQ   Y9, Y8, Y8
-	VMOVDQU  1152(CX), Y9
-	VPMULUDQ Y9, Y4, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPMULUDQ Y9, Y12, Y9
-	VPADDQ   Y0, Y9, Y0
-	VMOVDQU  1024(CX), Y9
-	VPMULUDQ Y9, Y4, Y4
-	VPADDQ   Y0, Y4, Y0
-	VPMULUDQ Y9, Y12, Y4
-	VPADDQ   Y1, Y4, Y1
-	VPMULUDQ 1056(CX), Y12, Y4
-	VPADDQ   960(CX), Y4, Y4
-	VMOVDQU  928(CX), Y9
-	VPSRLQ   $0x1a, Y9, Y10
-	VPAND    constant3ffffff<>+0(SB), Y9, Y12
-	VPADDQ   896(CX), Y10, Y10
-	VMOVDQU  864(CX), Y13
-	VPSRLQ   $0x19, Y13, Y14
-	VMOVDQU  constant1ffffff<>+0(SB), Y15
-	VPAND    Y15, Y13, Y13
-	VPADDQ   832(CX), Y14, Y14
-	VPSRLQ   $0x19, Y10, Y9
-	VPAND    Y10, Y15, Y10
-	VPADDQ   800(CX), Y9, Y9
-	VMOVDQU  Y4, 960(CX)
-	VPSRLQ   $0x1a, Y14, Y4
-	VMOVDQU  Y1, 992(CX)
-	VMOVDQU  constant3ffffff<>+0(SB), Y1
-	VPAND    Y1, Y14, Y14
-	VPADDQ   768(CX), Y4, Y4
-	VMOVDQU  Y0, 1024(CX)
-	VPSRLQ   $0x1a, Y9, Y0
-	VPAND    Y9, Y1, Y9
-	VPADDQ   736(CX), Y0, Y0
-	VMOVDQU  Y9, 1056(CX)
-	VPSRLQ   $0x19, Y4, Y9
-	VPAND    Y4, Y15, Y4
-	VPADDQ   704(CX), Y9, Y9
-	VMOVDQU  Y4, 1088(CX)
-	VPSRLQ   $0x19, Y0, Y4
-	VPAND    Y0, Y15, Y0
-	VPADDQ   672(CX), Y4, Y4
-	VMOVDQU  Y0, 1152(CX)
-	VPSRLQ   $0x1a, Y9, Y0
-	VPAND    Y9, Y1, Y9
-	VPADDQ   640(CX), Y0, Y0
-	VMOVDQU  Y9, 1184(CX)
-	VPSRLQ   $0x1a, Y4, Y9
-	VPAND    Y4, Y1, Y4
-	VPADDQ   Y13, Y9, Y9
-	VPSRLQ   $0x19, Y0, Y13
-	VPAND    Y0, Y15, Y0
-	VPMULUDQ Y13, Y11, Y13
-	VPADDQ   Y12, Y13, Y12
-	VPSRLQ   $0x19, Y9, Y13
-	VPAND    Y9, Y15, Y9
-	VPADDQ   Y14, Y13, Y13
-	VPSRLQ   $0x1a, Y12, Y14
-	VPAND    Y12, Y1, Y12
-	VPADDQ   Y10, Y14, Y10
-	VPADDQ   Y2, Y2, Y2
-	VPADDQ   Y6, Y6, Y6
-	VPADDQ   Y5, Y5, Y5
-	VPADDQ   Y3, Y3, Y3
-	VPADDQ   Y8, Y8, Y8
-	VPADDQ   Y7, Y7, Y7
-	VMOVDQU  1024(CX), Y14
-	VPADDQ   Y14, Y14, Y14
-	VMOVDQU  Y0, 1024(CX)
-	VMOVDQU  992(CX), Y0
-	VPADDQ   Y0, Y0, Y0
-	VMOVDQU  Y9, 992(CX)
-	VMOVDQU  960(CX), Y9
-	VPADDQ   Y9, Y9, Y9
-	VMOVDQU  Y10, 960(CX)
-	VMOVDQU  1120(CX), Y10
-	VPADDQ   Y10, Y10, Y10
-	VPADDQ   Y2, Y2, Y2
-	VPADDQ   Y6, Y6, Y6
-	VPADDQ   Y5, Y5, Y5
-	VPADDQ   Y3, Y3, Y3
-	VPADDQ   Y8, Y8, Y8
-	VPADDQ   Y7, Y7, Y7
-	VPADDQ   Y14, Y14, Y14
-	VPADDQ   Y0, Y0, Y0
-	VPADDQ   Y9, Y9, Y9
-	VPADDQ   Y10, Y10, Y10
-	VPADDQ   constant3ffffed000000000<>+0(SB), Y2, Y2
-	VPSUBQ   928(CX), Y2, Y2
-	VMOVDQU  constant1ffffff000000000<>+0(SB), Y11
-	VPADDQ   Y11, Y6, Y6
-	VPSUBQ   896(CX), Y6, Y6
-	VMOVDQU  Y13, 896(CX)
-	VMOVDQU  constant3ffffff000000000<>+0(SB), Y13
-	VPADDQ   Y13, Y5, Y5
-	VPSUBQ   800(CX), Y5, Y5
-	VPADDQ   Y11, Y3, Y3
-	VPSUBQ   736(CX), Y3, Y3
-	VPADDQ   Y13, Y8, Y8
-	VPSUBQ   672(CX), Y8, Y8
-	VPADDQ   Y11, Y7, Y7
-	VPSUBQ   864(CX), Y7, Y7
-	VPADDQ   Y13, Y14, Y14
-	VPSUBQ   832(CX), Y14, Y14
-	VPADDQ   Y11, Y0, Y0
-	VPSUBQ   768(CX), Y0, Y0
-	VPADDQ   Y13, Y9, Y9
-	VPSUBQ   704(CX), Y9, Y9
-	VPADDQ   Y11, Y10, Y10
-	VPSUBQ   640(CX), Y10, Y10
-	VPSRLQ   $0x1a, Y2, Y11
-	VPAND    Y2, Y1, Y2
-	VPADDQ   Y6, Y11, Y6
-	VPSRLQ   $0x19, Y7, Y11
-	VPAND    Y7, Y15, Y7
-	VPADDQ   Y14, Y11, Y11
-	VPSRLQ   $0x19, Y6, Y13
-	VPAND    Y6, Y15, Y6
-	VPADDQ   Y5, Y13, Y5
-	VPSRLQ   $0x1a, Y11, Y13
-	VPAND    Y11, Y1, Y11
-	VPADDQ   Y0, Y13, Y0
-	VPSRLQ   $0x1a, Y5, Y13
-	VPAND    Y5, Y1, Y5
-	VPADDQ   Y3, Y13, Y3
-	VPSRLQ   $0x19, Y0, Y13
-	VPAND    Y0, Y15, Y0
-	VPADDQ   Y9, Y13, Y9
-	VPSRLQ   $0x19, Y3, Y13
-	VPAND    Y3, Y15, Y3
-	VPADDQ   Y8, Y13, Y8
-	VPSRLQ   $0x1a, Y9, Y13
-	VPAND    Y9, Y1, Y9
-	VPADDQ   Y10, Y13, Y10
-	VPSRLQ   $0x1a, Y8, Y13
-	VPAND    Y8, Y1, Y8
-	VPADDQ   Y7, Y13, Y7
-	VPSRLQ   $0x19, Y10, Y13
-	VPAND    Y10, Y15, Y10
-	VPADDQ   Y2, Y13, Y2
-	VPADDQ   Y13, Y13, Y14
-	VPADDQ   Y2, Y14, Y2
-	VPSLLQ   $0x04, Y13, Y13
-	VPADDQ   Y2, Y13, Y2
-	VPSRLQ   $0x19, Y7, Y13
-	VPAND    Y7, Y15, Y7
-	VPADDQ   Y11, Y13, Y11
-	VPSRLQ   $0x1a, Y2, Y13
-	VPAND    Y2, Y1, Y1
-	VPADDQ   Y6, Y13, Y2
-	VMOVDQU  608(CX), Y6
-	VPMULUDQ Y6, Y12, Y13
-	VPMULUDQ 1056(CX), Y6, Y14
-	VPMULUDQ Y4, Y6, Y15
-	VMOVDQU  Y10, 640(CX)
-	VPMULUDQ 896(CX), Y6, Y10
-	VMOVDQU  Y0, 672(CX)
-	VPMULUDQ 1184(CX), Y6, Y0
-	VMOVDQU  Y7, 704(CX)
-	VMOVDQU  544(CX), Y7
-	VMOVDQU  Y3, 736(CX)
-	VPMULUDQ Y7, Y12, Y3
-	VPADDQ   Y14, Y3, Y3
-	VPMULUDQ 1056(CX), Y7, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ Y4, Y7, Y15
-	VPADDQ   Y10, Y15, Y10
-	VPMULUDQ 896(CX), Y7, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ constant13<>+0(SB), Y7, Y15
-	VPMULUDQ 1184(CX), Y15, Y15
-	VPADDQ   Y13, Y15, Y13
-	VMOVDQU  512(CX), Y15
-	VMOVDQU  Y2, 768(CX)
-	VPMULUDQ Y15, Y12, Y2
-	VPADDQ   Y14, Y2, Y2
-	VPMULUDQ 1056(CX), Y15, Y14
-	VPADDQ   Y10, Y14, Y10
-	VPMULUDQ Y4, Y15, Y14
-	VPADDQ   Y0, Y14, Y0
-	VPMULUDQ constant13<>+0(SB), Y15, Y14
-	VMOVDQU  Y9, 800(CX)
-	VPMULUDQ 896(CX), Y14, Y9
-	VPADDQ   Y13, Y9, Y9
-	VPMULUDQ 1184(CX), Y14, Y13
-	VPADDQ   Y3, Y13, Y3
-	VMOVDQU  480(CX), Y13
-	VPMULUDQ Y13, Y12, Y14
-	VPADDQ   Y10, Y14, Y10
-	VPMULUDQ 1056(CX), Y13, Y14
-	VPADDQ   Y0, Y14, Y0
-	VPMULUDQ constant13<>+0(SB), Y13, Y14
-	VMOVDQU  Y11, 832(CX)
-	VPMULUDQ Y4, Y14, Y11
-	VPADDQ   Y9, Y11, Y9
-	VPMULUDQ 896(CX), Y14, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ 1184(CX), Y14, Y11
-	VPADDQ   Y2, Y11, Y2
-	VMOVDQU  448(CX), Y11
-	VPMULUDQ Y11, Y12, Y14
-	VPADDQ   Y0, Y14, Y0
-	VPMULUDQ constant13<>+0(SB), Y11, Y14
-	VMOVDQU  Y8, 864(CX)
-	VPMULUDQ 1056(CX), Y14, Y8
-	VPADDQ   Y9, Y8, Y8
-	VPMULUDQ Y4, Y14, Y9
-	VPADDQ   Y3, Y9, Y3
-	VPMULUDQ 896(CX), Y14, Y9
-	VPADDQ   Y2, Y9, Y2
-	VPMULUDQ 1184(CX), Y14, Y9
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  416(CX), Y10
-	VPMULUDQ 960(CX), Y10, Y14
-	VMOVDQU  Y5, 928(CX)
-	VPMULUDQ 1152(CX), Y10, Y5
-	VMOVDQU  Y1, 1120(CX)
-	VPMULUDQ 992(CX), Y10, Y1
-	VMOVDQU  Y0, 1216(CX)
-	VPMULUDQ 1088(CX), Y10, Y0
-	VMOVDQU  Y9, 1248(CX)
-	VPMULUDQ 1024(CX), Y10, Y9
-	VMOVDQU  Y2, 1280(CX)
-	VMOVDQU  384(CX), Y2
-	VMOVDQU  Y3, 1312(CX)
-	VPMULUDQ 960(CX), Y2, Y3
-	VPADDQ   Y5, Y3, Y3
-	VPMULUDQ 1152(CX), Y2, Y5
-	VPADDQ   Y1, Y5, Y1
-	VPMULUDQ 992(CX), Y2, Y5
-	VPADDQ   Y0, Y5, Y0
-	VPMULUDQ 1088(CX), Y2, Y5
-	VPADDQ   Y9, Y5, Y5
-	VPMULUDQ constant13<>+0(SB), Y2, Y9
-	VPMULUDQ 1024(CX), Y9, Y9
-	VPADDQ   Y14, Y9, Y9
-	VMOVDQU  352(CX), Y14
-	VMOVDQU  Y8, 1344(CX)
-	VPMULUDQ 960(CX), Y14, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 1152(CX), Y14, Y8
-	VPADDQ   Y0, Y8, Y0
-	VPMULUDQ 992(CX), Y14, Y8
-	VPADDQ   Y5, Y8, Y5
-	VPMULUDQ constant13<>+0(SB), Y14, Y8
-	VPMULUDQ 1088(CX), Y8, Y11
-	VPADDQ   Y9, Y11, Y9
-	VPMULUDQ 1024(CX), Y8, Y8
-	VPADDQ   Y3, Y8, Y3
-	VMOVDQU  320(CX), Y8
-	VPMULUDQ 960(CX), Y8, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ 1152(CX), Y8, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPMULUDQ constant13<>+0(SB), Y8, Y11
-	VPMULUDQ 992(CX), Y11, Y8
-	VPADDQ   Y9, Y8, Y8
-	VPMULUDQ 1088(CX), Y11, Y9
-	VPADDQ   Y3, Y9, Y3
-	VPMULUDQ 1024(CX), Y11, Y9
-	VPADDQ   Y1, Y9, Y1
-	VMOVDQU  288(CX), Y9
-	VPMULUDQ 960(CX), Y9, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPMULUDQ constant13<>+0(SB), Y9, Y11
-	VMOVDQU  Y5, 1376(CX)
-	VPMULUDQ 1152(CX), Y11, Y5
-	VPADDQ   Y8, Y5, Y5
-	VPMULUDQ 992(CX), Y11, Y8
-	VPADDQ   Y3, Y8, Y3
-	VPMULUDQ 1088(CX), Y11, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 1024(CX), Y11, Y8
-	VPADDQ   Y0, Y8, Y0
-	VPADDQ   960(CX), Y12, Y8
-	VMOVDQU  1056(CX), Y11
-	VPADDQ   1152(CX), Y11, Y11
-	VMOVDQU  Y4, 1408(CX)
-	VPADDQ   992(CX), Y4, Y4
-	VMOVDQU  Y12, 1440(CX)
-	VMOVDQU  896(CX), Y12
-	VPADDQ   1088(CX), Y12, Y12
-	VMOVDQU  Y0, 1472(CX)
-	VMOVDQU  1184(CX), Y0
-	VPADDQ   1024(CX), Y0, Y0
-	VPADDQ   Y6, Y10, Y6
-	VPMULUDQ Y8, Y6, Y10
-	VMOVDQU  Y1, 416(CX)
-	VPMULUDQ Y11, Y6, Y1
-	VMOVDQU  Y3, 608(CX)
-	VPMULUDQ Y4, Y6, Y3
-	VMOVDQU  Y5, 1504(CX)
-	VPMULUDQ Y12, Y6, Y5
-	VPMULUDQ Y0, Y6, Y6
-	VPADDQ   Y7, Y2, Y2
-	VPMULUDQ Y8, Y2, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPMULUDQ Y11, Y2, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ Y4, Y2, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPMULUDQ Y12, Y2, Y7
-	VPADDQ   Y6, Y7, Y6
-	VPMULUDQ constant13<>+0(SB), Y2, Y2
-	VPMULUDQ Y0, Y2, Y2
-	VPADDQ   Y10, Y2, Y2
-	VPADDQ   Y15, Y14, Y7
-	VPMULUDQ Y8, Y7, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPMULUDQ Y11, Y7, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ Y4, Y7, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPMULUDQ Y12, Y7, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ Y0, Y7, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPADDQ   320(CX), Y13, Y7
-	VPMULUDQ Y8, Y7, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ Y11, Y7, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPMULUDQ Y4, Y7, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ Y12, Y7, Y10
-	VPADDQ   Y1, Y10, Y1
-	VPMULUDQ Y0, Y7, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPADDQ   448(CX), Y9, Y7
-	VPMULUDQ Y8, Y7, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPMULUDQ Y11, Y7, Y9
-	VPADDQ   Y2, Y9, Y2
-	VPMULUDQ Y4, Y7, Y9
-	VPADDQ   Y1, Y9, Y1
-	VPMULUDQ Y12, Y7, Y9
-	VPADDQ   Y3, Y9, Y3
-	VPMULUDQ Y0, Y7, Y7
-	VPADDQ   Y5, Y7, Y5
-	VMOVDQU  1376(CX), Y7
-	VPADDQ   Y7, Y7, Y9
-	VPADDQ   1344(CX), Y9, Y10
-	VPADDQ   Y9, Y9, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPSLLQ   $0x04, Y9, Y9
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  1504(CX), Y10
-	VPADDQ   1344(CX), Y10, Y13
-	VPSUBQ   Y13, Y2, Y2
-	VPADDQ   Y10, Y10, Y10
-	VMOVDQU  1312(CX), Y13
-	VPADDQ   Y13, Y10, Y10
-	VMOVDQU  608(CX), Y14
-	VPADDQ   Y14, Y13, Y13
-	VPSUBQ   Y13, Y1, Y1
-	VPADDQ   Y14, Y14, Y13
-	VMOVDQU  1280(CX), Y14
-	VPADDQ   Y14, Y13, Y13
-	VMOVDQU  416(CX), Y15
-	VPADDQ   Y15, Y14, Y14
-	VPSUBQ   Y14, Y3, Y3
-	VPADDQ   Y15, Y15, Y14
-	VMOVDQU  1248(CX), Y15
-	VPADDQ   Y15, Y14, Y14
-	VMOVDQU  Y0, 288(CX)
-	VMOVDQU  1472(CX), Y0
-	VPADDQ   Y0, Y15, Y15
-	VPSUBQ   Y15, Y5, Y5
-	VPADDQ   Y0, Y0, Y0
-	VMOVDQU  1216(CX), Y15
-	VPADDQ   Y15, Y0, Y0
-	VPADDQ   Y15, Y7, Y7
-	VPSUBQ   Y7, Y6, Y6
-	VMOVDQU  1120(CX), Y7
-	VPMULUDQ 256(CX), Y7, Y15
-	VMOVDQU  Y12, 320(CX)
-	VPMULUDQ 224(CX), Y7, Y12
-	VMOVDQU  Y4, 352(CX)
-	VPMULUDQ 192(CX), Y7, Y4
-	VMOVDQU  Y11, 384(CX)
-	VPMULUDQ 160(CX), Y7, Y11
-	VMOVDQU  Y8, 416(CX)
-	VPMULUDQ (CX), Y7, Y8
-	VMOVDQU  Y6, 448(CX)
-	VMOVDQU  928(CX), Y6
-	VMOVDQU  Y0, 480(CX)
-	VPMULUDQ 256(CX), Y6, Y0
-	VPADDQ   Y12, Y0, Y0
-	VPMULUDQ 224(CX), Y6, Y12
-	VPADDQ   Y4, Y12, Y4
-	VPMULUDQ 192(CX), Y6, Y12
-	VPADDQ   Y11, Y12, Y11
-	VPMULUDQ 160(CX), Y6, Y12
-	VPADDQ   Y8, Y12, Y8
-	VPMULUDQ constant13<>+0(SB), Y6, Y12
-	VMOVDQU  Y12, 512(CX)
-	VPMULUDQ (CX), Y12, Y12
-	VPADDQ   Y15, Y12, Y12
-	VMOVDQU  864(CX), Y15
-	VMOVDQU  Y5, 544(CX)
-	VPMULUDQ 256(CX), Y15, Y5
-	VPADDQ   Y4, Y5, Y4
-	VPMULUDQ 224(CX), Y15, Y5
-	VPADDQ   Y11, Y5, Y5
-	VPMULUDQ 192(CX), Y15, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ constant13<>+0(SB), Y15, Y11
-	VMOVDQU  Y14, 608(CX)
-	VPMULUDQ 160(CX), Y11, Y14
-	VPADDQ   Y12, Y14, Y12
-	VPMULUDQ (CX), Y11, Y14
-	VPADDQ   Y0, Y14, Y0
-	VMOVDQU  832(CX), Y14
-	VMOVDQU  Y11, 1216(CX)
-	VPMULUDQ 256(CX), Y14, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPMULUDQ 224(CX), Y14, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ constant13<>+0(SB), Y14, Y11
-	VMOVDQU  Y3, 1248(CX)
-	VPMULUDQ 192(CX), Y11, Y3
-	VPADDQ   Y12, Y3, Y3
-	VPMULUDQ 160(CX), Y11, Y12
-	VPADDQ   Y0, Y12, Y0
-	VPMULUDQ (CX), Y11, Y12
-	VPADDQ   Y4, Y12, Y4
-	VMOVDQU  800(CX), Y12
-	VMOVDQU  Y11, 1280(CX)
-	VPMULUDQ 256(CX), Y12, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ constant13<>+0(SB), Y12, Y11
-	VMOVDQU  Y13, 1312(CX)
-	VPMULUDQ 224(CX), Y11, Y13
-	VPADDQ   Y3, Y13, Y3
-	VPMULUDQ 192(CX), Y11, Y13
-	VPADDQ   Y0, Y13, Y0
-	VPMULUDQ 160(CX), Y11, Y13
-	VPADDQ   Y4, Y13, Y4
-	VPMULUDQ (CX), Y11, Y13
-	VPADDQ   Y5, Y13, Y5
-	VMOVDQU  768(CX), Y13
-	VMOVDQU  Y11, 1344(CX)
-	VPMULUDQ 32(CX), Y13, Y11
-	VMOVDQU  Y1, 1376(CX)
-	VPMULUDQ 64(CX), Y13, Y1
-	VMOVDQU  Y10, 1472(CX)
-	VPMULUDQ 96(CX), Y13, Y10
-	VMOVDQU  Y2, 1504(CX)
-	VPMULUDQ 128(CX), Y13, Y2
-	VMOVDQU  Y9, 1536(CX)
-	VPMULUDQ 576(CX), Y13, Y9
-	VMOVDQU  Y8, 1568(CX)
-	VMOVDQU  736(CX), Y8
-	VMOVDQU  Y5, 1600(CX)
-	VPMULUDQ 32(CX), Y8, Y5
-	VPADDQ   Y1, Y5, Y1
-	VPMULUDQ 64(CX), Y8, Y5
-	VPADDQ   Y10, Y5, Y5
-	VPMULUDQ 96(CX), Y8, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ 128(CX), Y8, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ constant13<>+0(SB), Y8, Y10
-	VMOVDQU  Y10, 1632(CX)
-	VPMULUDQ 576(CX), Y10, Y10
-	VPADDQ   Y11, Y10, Y10
-	VMOVDQU  704(CX), Y11
-	VMOVDQU  Y4, 1664(CX)
-	VPMULUDQ 32(CX), Y11, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ 64(CX), Y11, Y5
-	VPADDQ   Y2, Y5, Y2
-	VPMULUDQ 96(CX), Y11, Y5
-	VPADDQ   Y9, Y5, Y5
-	VPMULUDQ constant13<>+0(SB), Y11, Y9
-	VMOVDQU  Y0, 1696(CX)
-	VPMULUDQ 128(CX), Y9, Y0
-	VPADDQ   Y10, Y0, Y0
-	VPMULUDQ 576(CX), Y9, Y10
-	VPADDQ   Y1, Y10, Y1
-	VMOVDQU  672(CX), Y10
-	VMOVDQU  Y9, 1728(CX)
-	VPMULUDQ 32(CX), Y10, Y9
-	VPADDQ   Y2, Y9, Y2
-	VPMULUDQ 64(CX), Y10, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPMULUDQ constant13<>+0(SB), Y10, Y9
-	VMOVDQU  Y3, 1760(CX)
-	VPMULUDQ 96(CX), Y9, Y3
-	VPADDQ   Y0, Y3, Y0
-	VPMULUDQ 128(CX), Y9, Y3
-	VPADDQ   Y1, Y3, Y1
-	VPMULUDQ 576(CX), Y9, Y3
-	VPADDQ   Y4, Y3, Y3
-	VMOVDQU  640(CX), Y4
-	VMOVDQU  Y9, 1792(CX)
-	VPMULUDQ 32(CX), Y4, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPMULUDQ constant13<>+0(SB), Y4, Y9
-	VMOVDQU  Y5, 1824(CX)
-	VPMULUDQ 64(CX), Y9, Y5
-	VPADDQ   Y0, Y5, Y0
-	VPMULUDQ 96(CX), Y9, Y5
-	VPADDQ   Y1, Y5, Y1
-	VPMULUDQ 128(CX), Y9, Y5
-	VPADDQ   Y3, Y5, Y3
-	VPMULUDQ 576(CX), Y9, Y5
-	VPADDQ   Y2, Y5, Y2
-	VMOVDQU  32(CX), Y5
-	VPADDQ   256(CX), Y5, Y5
-	VMOVDQU  Y9, 32(CX)
-	VMOVDQU  64(CX), Y9
-	VPADDQ   224(CX), Y9, Y9
-	VMOVDQU  Y2, 64(CX)
-	VMOVDQU  96(CX), Y2
-	VPADDQ   192(CX), Y2, Y2
-	VMOVDQU  Y3, 96(CX)
-	VMOVDQU  128(CX), Y3
-	VPADDQ   160(CX), Y3, Y3
-	VMOVDQU  Y1, 128(CX)
-	VMOVDQU  576(CX), Y1
-	VPADDQ   (CX), Y1, Y1
-	VPADDQ   Y7, Y13, Y13
-	VPMULUDQ Y5, Y13, Y7
-	VMOVDQU  Y0, (CX)
-	VPMULUDQ Y9, Y13, Y0
-	VPMULUDQ Y2, Y13, Y4
-	VPMULUDQ Y3, Y13, Y12
-	VMOVDQU  Y13, 160(CX)
-	VPMULUDQ Y1, Y13, Y13
-	VPADDQ   Y6, Y8, Y8
-	VPMULUDQ Y5, Y8, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPMULUDQ Y9, Y8, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ Y2, Y8, Y6
-	VPADDQ   Y12, Y6, Y6
-	VPMULUDQ Y3, Y8, Y12
-	VPADDQ   Y13, Y12, Y12
-	VPMULUDQ constant13<>+0(SB), Y8, Y13
-	VMOVDQU  Y13, 192(CX)
-	VPMULUDQ Y1, Y13, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPADDQ   Y15, Y11, Y13
-	VMOVDQU  Y8, 224(CX)
-	VPMULUDQ Y5, Y13, Y8
-	VPADDQ   Y4, Y8, Y4
-	VPMULUDQ Y9, Y13, Y8
-	VPADDQ   Y6, Y8, Y6
-	VPMULUDQ Y2, Y13, Y8
-	VPADDQ   Y12, Y8, Y8
-	VPMULUDQ constant13<>+0(SB), Y13, Y12
-	VMOVDQU  Y13, 256(CX)
-	VPMULUDQ Y3, Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ Y1, Y12, Y13
-	VPADDQ   Y0, Y13, Y0
-	VPADDQ   Y14, Y10, Y13
-	VMOVDQU  Y12, 576(CX)
-	VPMULUDQ Y5, Y13, Y12
-	VPADDQ   Y6, Y12, Y6
-	VPMULUDQ Y9, Y13, Y12
-	VPADDQ   Y8, Y12, Y8
-	VPMULUDQ constant13<>+0(SB), Y13, Y12
-	VMOVDQU  Y13, 1856(CX)
-	VPMULUDQ Y2, Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ Y3, Y12, Y13
-	VPADDQ   Y0, Y13, Y0
-	VPMULUDQ Y1, Y12, Y13
-	VPADDQ   Y4, Y13, Y4
-	VMOVDQU  800(CX), Y13
-	VMOVDQU  Y12, 1888(CX)
-	VPADDQ   640(CX), Y13, Y12
-	VPMULUDQ Y5, Y12, Y5
-	VPADDQ   Y8, Y5, Y5
-	VPMULUDQ constant13<>+0(SB), Y12, Y8
-	VPMULUDQ Y9, Y8, Y9
-	VPADDQ   Y7, Y9, Y7
-	VPMULUDQ Y2, Y8, Y2
-	VPADDQ   Y0, Y2, Y0
-	VPMULUDQ Y3, Y8, Y2
-	VPADDQ   Y4, Y2, Y2
-	VPMULUDQ Y1, Y8, Y1
-	VPADDQ   Y6, Y1, Y1
-	VMOVDQU  1824(CX), Y3
-	VPADDQ   Y3, Y3, Y4
-	VPADDQ   1760(CX), Y4, Y6
-	VPADDQ   Y4, Y4, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPSLLQ   $0x04, Y4, Y4
-	VPADDQ   Y6, Y4, Y4
-	VMOVDQU  (CX), Y6
-	VPADDQ   1760(CX), Y6, Y9
-	VPSUBQ   Y9, Y7, Y7
-	VPADDQ   Y6, Y6, Y6
-	VMOVDQU  1696(CX), Y9
-	VPADDQ   Y9, Y6, Y6
-	VMOVDQU  Y8, (CX)
-	VMOVDQU  128(CX), Y8
-	VPADDQ   Y8, Y9, Y9
-	VPSUBQ   Y9, Y0, Y0
-	VPADDQ   Y8, Y8, Y8
-	VMOVDQU  1664(CX), Y9
-	VPADDQ   Y9, Y8, Y8
-	VMOVDQU  Y12, 128(CX)
-	VMOVDQU  96(CX), Y12
-	VPADDQ   Y12, Y9, Y9
-	VPSUBQ   Y9, Y2, Y2
-	VPADDQ   Y12, Y12, Y9
-	VMOVDQU  1600(CX), Y12
-	VPADDQ   Y12, Y9, Y9
-	VMOVDQU  64(CX), Y10
-	VPADDQ   Y10, Y12, Y12
-	VPSUBQ   Y12, Y1, Y1
-	VPADDQ   Y10, Y10, Y10
-	VMOVDQU  1568(CX), Y12
-	VPADDQ   Y12, Y10, Y10
-	VPADDQ   Y12, Y3, Y3
-	VPSUBQ   Y3, Y5, Y3
-	VMOVDQU  1536(CX), Y5
-	VPADDQ   constantfffffb400000000<>+0(SB), Y5, Y12
-	VPSUBQ   Y4, Y12, Y12
-	VMOVDQU  constant7fffffc00000000<>+0(SB), Y11
-	VPADDQ   1504(CX), Y11, Y13
-	VPSUBQ   Y7, Y13, Y13
-	VMOVDQU  constantffffffc00000000<>+0(SB), Y14
-	VPADDQ   1472(CX), Y14, Y15
-	VPSUBQ   Y6, Y15, Y15
-	VMOVDQU  Y6, 64(CX)
-	VPADDQ   1376(CX), Y11, Y6
-	VPSUBQ   Y0, Y6, Y6
-	VMOVDQU  Y0, 96(CX)
-	VPADDQ   1312(CX), Y14, Y0
-	VPSUBQ   Y8, Y0, Y0
-	VMOVDQU  Y8, 1568(CX)
-	VPADDQ   1248(CX), Y11, Y8
-	VPSUBQ   Y2, Y8, Y8
-	VMOVDQU  Y2, 1600(CX)
-	VPADDQ   608(CX), Y14, Y2
-	VPSUBQ   Y9, Y2, Y2
-	VMOVDQU  Y9, 1664(CX)
-	VPADDQ   544(CX), Y11, Y9
-	VPSUBQ   Y1, Y9, Y9
-	VPADDQ   480(CX), Y14, Y14
-	VPSUBQ   Y10, Y14, Y14
-	VPADDQ   448(CX), Y11, Y11
-	VPSUBQ   Y3, Y11, Y11
-	VMOVDQU  Y3, 1696(CX)
-	VPAND    constant1ffffff<>+0(SB), Y13, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y12, Y3, Y3
-	VPSRLQ   $0x19, Y11, Y12
-	VPADDQ   Y3, Y12, Y3
-	VMOVDQU  Y10, 1760(CX)
-	VPADDQ   Y12, Y12, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPSLLQ   $0x04, Y12, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPAND    constant1ffffff<>+0(SB), Y6, Y10
-	VPSLLQ   $0x1a, Y10, Y10
-	VPADDQ   Y15, Y10, Y10
-	VPSRLQ   $0x19, Y13, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPAND    constant1ffffff<>+0(SB), Y8, Y12
-	VPSLLQ   $0x1a, Y12, Y12
-	VPADDQ   Y0, Y12, Y0
-	VPSRLQ   $0x19, Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPAND    constant1ffffff<>+0(SB), Y9, Y6
-	VPSLLQ   $0x1a, Y6, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPSRLQ   $0x19, Y8, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPAND    constant1ffffff<>+0(SB), Y11, Y6
-	VPSLLQ   $0x1a, Y6, Y6
-	VPADDQ   Y14, Y6, Y6
-	VPSRLQ   $0x19, Y9, Y8
-	VPADDQ   Y6, Y8, Y6
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y8
-	VPAND    Y8, Y3, Y9
-	VPSRLQ   $0x33, Y6, Y11
-	VPMULUDQ constant13<>+0(SB), Y11, Y11
-	VPADDQ   Y9, Y11, Y9
-	VPAND    Y10, Y8, Y11
-	VPSRLQ   $0x33, Y3, Y3
-	VPADDQ   Y11, Y3, Y3
-	VPAND    Y0, Y8, Y11
-	VPSRLQ   $0x33, Y10, Y10
-	VPADDQ   Y11, Y10, Y10
-	VPAND    Y2, Y8, Y11
-	VPSRLQ   $0x33, Y0, Y0
-	VPADDQ   Y11, Y0, Y0
-	VPAND    Y6, Y8, Y6
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y6, Y2, Y2
-	VMOVDQU  Y9, (AX)
-	VMOVDQU  Y3, 64(AX)
-	VMOVDQU  Y10, 128(AX)
-	VMOVDQU  Y0, 192(AX)
-	VMOVDQU  Y2, 256(AX)
-	VPADDQ   Y5, Y4, Y0
-	VPADDQ   1504(CX), Y7, Y2
-	VMOVDQU  64(CX), Y3
-	VPADDQ   1472(CX), Y3, Y3
-	VMOVDQU  96(CX), Y4
-	VPADDQ   1376(CX), Y4, Y4
-	VMOVDQU  1568(CX), Y5
-	VPADDQ   1312(CX), Y5, Y5
-	VMOVDQU  1600(CX), Y6
-	VPADDQ   1248(CX), Y6, Y6
-	VMOVDQU  1664(CX), Y7
-	VPADDQ   608(CX), Y7, Y7
-	VPADDQ   544(CX), Y1, Y1
-	VMOVDQU  1760(CX), Y9
-	VPADDQ   480(CX), Y9, Y9
-	VMOVDQU  1696(CX), Y10
-	VPADDQ   448(CX), Y10, Y10
-	VPAND    constant1ffffff<>+0(SB), Y2, Y11
-	VPSLLQ   $0x1a, Y11, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPSRLQ   $0x19, Y10, Y11
-	VPMULUDQ constant13<>+0(SB), Y11, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPAND    constant1ffffff<>+0(SB), Y4, Y11
-	VPSLLQ   $0x1a, Y11, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y3, Y2, Y2
-	VPAND    constant1ffffff<>+0(SB), Y6, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y5, Y3, Y3
-	VPSRLQ   $0x19, Y4, Y4
-	VPADDQ   Y3, Y4, Y3
-	VPAND    constant1ffffff<>+0(SB), Y1, Y4
-	VPSLLQ   $0x1a, Y4, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPSRLQ   $0x19, Y6, Y5
-	VPADDQ   Y4, Y5, Y4
-	VPAND    constant1ffffff<>+0(SB), Y10, Y5
-	VPSLLQ   $0x1a, Y5, Y5
-	VPADDQ   Y9, Y5, Y5
-	VPSRLQ   $0x19, Y1, Y1
-	VPADDQ   Y5, Y1, Y1
-	VPAND    Y0, Y8, Y5
-	VPSRLQ   $0x33, Y1, Y6
-	VPMULUDQ constant13<>+0(SB), Y6, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPAND    Y2, Y8, Y6
-	VPSRLQ   $0x33, Y0, Y0
-	VPADDQ   Y6, Y0, Y0
-	VPAND    Y3, Y8, Y6
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y6, Y2, Y2
-	VPAND    Y4, Y8, Y6
-	VPSRLQ   $0x33, Y3, Y3
-	VPADDQ   Y6, Y3, Y3
-	VPAND    Y1, Y8, Y1
-	VPSRLQ   $0x33, Y4, Y4
-	VPADDQ   Y1, Y4, Y1
-	VMOVDQU  Y5, 320(AX)
-	VMOVDQU  Y0, 384(AX)
-	VMOVDQU  Y2, 448(AX)
-	VMOVDQU  Y3, 512(AX)
-	VMOVDQU  Y1, 576(AX)
-	VMOVDQU  1120(CX), Y0
-	VPMULUDQ 1440(CX), Y0, Y1
-	VPMULUDQ 1056(CX), Y0, Y2
-	VPMULUDQ 1408(CX), Y0, Y3
-	VPMULUDQ 896(CX), Y0, Y4
-	VPMULUDQ 1184(CX), Y0, Y0
-	VMOVDQU  928(CX), Y5
-	VPMULUDQ 1440(CX), Y5, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ 1056(CX), Y5, Y6
-	VPADDQ   Y3, Y6, Y3
-	VPMULUDQ 1408(CX), Y5, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ 896(CX), Y5, Y5
-	VPADDQ   Y0, Y5, Y0
-	VMOVDQU  1184(CX), Y5
-	VPMULUDQ 512(CX), Y5, Y6
-	VPADDQ   Y1, Y6, Y1
-	VMOVDQU  864(CX), Y6
-	VPMULUDQ 1440(CX), Y6, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ 1056(CX), Y6, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPMULUDQ 1408(CX), Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VMOVDQU  1216(CX), Y6
-	VPMULUDQ 896(CX), Y6, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPMULUDQ Y5, Y6, Y6
-	VPADDQ   Y2, Y6, Y2
-	VMOVDQU  832(CX), Y6
-	VPMULUDQ 1440(CX), Y6, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPMULUDQ 1056(CX), Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VMOVDQU  1280(CX), Y6
-	VPMULUDQ 1408(CX), Y6, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPMULUDQ 896(CX), Y6, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ Y5, Y6, Y6
-	VPADDQ   Y3, Y6, Y3
-	VMOVDQU  800(CX), Y6
-	VPMULUDQ 1440(CX), Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VMOVDQU  1344(CX), Y6
-	VPMULUDQ 1056(CX), Y6, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPMULUDQ 1408(CX), Y6, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ 896(CX), Y6, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ Y5, Y6, Y5
-	VPADDQ   Y4, Y5, Y4
-	VMOVDQU  768(CX), Y5
-	VPMULUDQ 960(CX), Y5, Y6
-	VPMULUDQ 1152(CX), Y5, Y7
-	VPMULUDQ 992(CX), Y5, Y9
-	VPMULUDQ 1088(CX), Y5, Y10
-	VPMULUDQ 1024(CX), Y5, Y5
-	VMOVDQU  736(CX), Y11
-	VPMULUDQ 960(CX), Y11, Y12
-	VPADDQ   Y7, Y12, Y7
-	VPMULUDQ 1152(CX), Y11, Y12
-	VPADDQ   Y9, Y12, Y9
-	VPMULUDQ 992(CX), Y11, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPMULUDQ 1088(CX), Y11, Y11
-	VPADDQ   Y5, Y11, Y5
-	VMOVDQU  1024(CX), Y11
-	VPMULUDQ 1632(CX), Y11, Y12
-	VPADDQ   Y6, Y12, Y6
-	VMOVDQU  704(CX), Y12
-	VPMULUDQ 960(CX), Y12, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ 1152(CX), Y12, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 992(CX), Y12, Y12
-	VPADDQ   Y5, Y12, Y5
-	VMOVDQU  1728(CX), Y12
-	VPMULUDQ 1088(CX), Y12, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ Y11, Y12, Y12
-	VPADDQ   Y7, Y12, Y7
-	VMOVDQU  672(CX), Y12
-	VPMULUDQ 960(CX), Y12, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 1152(CX), Y12, Y12
-	VPADDQ   Y5, Y12, Y5
-	VMOVDQU  1792(CX), Y12
-	VPMULUDQ 992(CX), Y12, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ 1088(CX), Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ Y11, Y12, Y12
-	VPADDQ   Y9, Y12, Y9
-	VMOVDQU  640(CX), Y12
-	VPMULUDQ 960(CX), Y12, Y12
-	VPADDQ   Y5, Y12, Y5
-	VMOVDQU  32(CX), Y12
-	VPMULUDQ 1152(CX), Y12, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ 992(CX), Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ 1088(CX), Y12, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ Y11, Y12, Y11
-	VPADDQ   Y10, Y11, Y10
-	VMOVDQU  160(CX), Y11
-	VPMULUDQ 416(CX), Y11, Y12
-	VPMULUDQ 384(CX), Y11, Y13
-	VPMULUDQ 352(CX), Y11, Y14
-	VPMULUDQ 320(CX), Y11, Y15
-	VPMULUDQ 288(CX), Y11, Y11
-	VMOVDQU  224(CX), Y8
-	VMOVDQU  Y0, 32(CX)
-	VPMULUDQ 416(CX), Y8, Y0
-	VPADDQ   Y13, Y0, Y0
-	VPMULUDQ 384(CX), Y8, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ 352(CX), Y8, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ 320(CX), Y8, Y8
-	VPADDQ   Y11, Y8, Y8
-	VMOVDQU  288(CX), Y11
-	VPMULUDQ 192(CX), Y11, Y15
-	VPADDQ   Y12, Y15, Y12
-	VMOVDQU  256(CX), Y15
-	VMOVDQU  Y10, 64(CX)
-	VPMULUDQ 416(CX), Y15, Y10
-	VPADDQ   Y13, Y10, Y10
-	VPMULUDQ 384(CX), Y15, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ 352(CX), Y15, Y14
-	VPADDQ   Y8, Y14, Y8
-	VMOVDQU  576(CX), Y14
-	VPMULUDQ 320(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ Y11, Y14, Y14
-	VPADDQ   Y0, Y14, Y0
-	VMOVDQU  1856(CX), Y14
-	VPMULUDQ 416(CX), Y14, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ 384(CX), Y14, Y14
-	VPADDQ   Y8, Y14, Y8
-	VMOVDQU  1888(CX), Y14
-	VPMULUDQ 352(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 320(CX), Y14, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ Y11, Y14, Y14
-	VPADDQ   Y10, Y14, Y10
-	VMOVDQU  128(CX), Y14
-	VPMULUDQ 416(CX), Y14, Y14
-	VPADDQ   Y8, Y14, Y8
-	VMOVDQU  (CX), Y14
-	VPMULUDQ 384(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 352(CX), Y14, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ 320(CX), Y14, Y15
-	VPADDQ   Y10, Y15, Y10
-	VPMULUDQ Y11, Y14, Y11
-	VPADDQ   Y13, Y11, Y11
-	VPADDQ   Y5, Y5, Y13
-	VPADDQ   Y1, Y13, Y14
-	VPADDQ   Y13, Y13, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPSLLQ   $0x04, Y13, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPADDQ   Y1, Y6, Y1
-	VPSUBQ   Y1, Y12, Y1
-	VPADDQ   Y6, Y6, Y6
-	VPADDQ   Y2, Y6, Y6
-	VPADDQ   Y2, Y7, Y2
-	VPSUBQ   Y2, Y0, Y0
-	VPADDQ   Y7, Y7, Y2
-	VPADDQ   Y3, Y2, Y2
-	VPADDQ   Y3, Y9, Y3
-	VPSUBQ   Y3, Y10, Y3
-	VPADDQ   Y9, Y9, Y7
-	VPADDQ   Y4, Y7, Y7
-	VMOVDQU  64(CX), Y9
-	VPADDQ   Y9, Y4, Y4
-	VPSUBQ   Y4, Y11, Y4
-	VPADDQ   Y9, Y9, Y9
-	VMOVDQU  32(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPADDQ   Y10, Y5, Y5
-	VPSUBQ   Y5, Y8, Y5
-	VPAND    constant1ffffff<>+0(SB), Y1, Y8
-	VPSLLQ   $0x1a, Y8, Y8
-	VPADDQ   Y13, Y8, Y8
-	VPSRLQ   $0x19, Y5, Y10
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPAND    constant1ffffff<>+0(SB), Y0, Y10
-	VPSLLQ   $0x1a, Y10, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPSRLQ   $0x19, Y1, Y1
-	VPADDQ   Y6, Y1, Y1
-	VPAND    constant1ffffff<>+0(SB), Y3, Y6
-	VPSLLQ   $0x1a, Y6, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y2, Y0, Y0
-	VPAND    constant1ffffff<>+0(SB), Y4, Y2
-	VPSLLQ   $0x1a, Y2, Y2
-	VPADDQ   Y7, Y2, Y2
-	VPSRLQ   $0x19, Y3, Y3
-	VPADDQ   Y2, Y3, Y2
-	VPAND    constant1ffffff<>+0(SB), Y5, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y9, Y3, Y3
-	VPSRLQ   $0x19, Y4, Y4
-	VPADDQ   Y3, Y4, Y3
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y4
-	VPAND    Y4, Y8, Y5
-	VPSRLQ   $0x33, Y3, Y6
-	VPMULUDQ constant13<>+0(SB), Y6, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPAND    Y1, Y4, Y6
-	VPSRLQ   $0x33, Y8, Y7
-	VPADDQ   Y6, Y7, Y6
-	VPAND    Y0, Y4, Y7
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    Y2, Y4, Y7
-	VPSRLQ   $0x33, Y0, Y0
-	VPADDQ   Y7, Y0, Y0
-	VPAND    Y3, Y4, Y3
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y3, Y2, Y2
-	VMOVDQU  Y5, 640(AX)
-	VMOVDQU  Y6, 704(AX)
-	VMOVDQU  Y1, 768(AX)
-	VMOVDQU  Y0, 832(AX)
-	VMOVDQU  Y2, 896(AX)
-	DECQ     BX
-	JNZ      loop11
-
-last:
-	VMOVDQU  320(AX), Y0
-	VPAND    constant3ffffff<>+0(SB), Y0, Y1
-	VPSRLQ   $0x1a, Y0, Y0
-	VPMULUDQ Y1, Y1, Y2
-	VPADDQ   Y1, Y1, Y1
-	VPMULUDQ Y1, Y0, Y3
-	VMOVDQU  384(AX), Y4
-	VPAND    constant3ffffff<>+0(SB), Y4, Y5
-	VPSRLQ   $0x1a, Y4, Y4
-	VPMULUDQ Y1, Y5, Y6
-	VPMULUDQ Y1, Y4, Y7
-	VMOVDQU  448(AX), Y8
-	VPAND    constant3ffffff<>+0(SB), Y8, Y9
-	VPSRLQ   $0x1a, Y8, Y8
-	VPMULUDQ Y1, Y9, Y10
-	VPMULUDQ Y1, Y8, Y11
-	VMOVDQU  512(AX), Y12
-	VPAND    constant3ffffff<>+0(SB), Y12, Y13
-	VPSRLQ   $0x1a, Y12, Y12
-	VPMULUDQ Y1, Y13, Y14
-	VPMULUDQ Y1, Y12, Y15
-	VMOVDQU  Y3, (CX)
-	VMOVDQU  576(AX), Y3
-	VMOVDQU  Y2, 32(CX)
-	VPAND    constant3ffffff<>+0(SB), Y3, Y2
-	VPSRLQ   $0x1a, Y3, Y3
-	VMOVDQU  Y2, 64(CX)
-	VPMULUDQ Y1, Y2, Y2
-	VPMULUDQ Y1, Y3, Y1
-	VMOVDQU  Y3, 96(CX)
-	VPADDQ   Y0, Y0, Y3
-	VPMULUDQ Y3, Y0, Y0
-	VPADDQ   Y6, Y0, Y0
-	VPMULUDQ Y3, Y5, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPADDQ   Y4, Y4, Y7
-	VMOVDQU  Y6, 128(CX)
-	VPMULUDQ Y3, Y7, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ Y3, Y9, Y10
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y8, Y8, Y11
-	VMOVDQU  Y0, 160(CX)
-	VPMULUDQ Y3, Y11, Y0
-	VPADDQ   Y14, Y0, Y0
-	VPMULUDQ Y3, Y13, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPADDQ   Y12, Y12, Y15
-	VMOVDQU  Y15, 192(CX)
-	VPMULUDQ Y3, Y15, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ 64(CX), Y3, Y15
-	VPADDQ   Y1, Y15, Y1
-	VMOVDQU  constant26<>+0(SB), Y15
-	VPMULUDQ 96(CX), Y15, Y15
-	VPMULUDQ Y3, Y15, Y3
-	VPADDQ   32(CX), Y3, Y3
-	VMOVDQU  Y11, 32(CX)
-	VPMULUDQ Y5, Y5, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPADDQ   Y5, Y5, Y11
-	VMOVDQU  Y6, 224(CX)
-	VPMULUDQ Y11, Y4, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ Y11, Y9, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ Y11, Y8, Y10
-	VPADDQ   Y14, Y10, Y10
-	VPMULUDQ Y11, Y13, Y14
-	VPADDQ   Y2, Y14, Y2
-	VPMULUDQ Y11, Y12, Y14
-	VPADDQ   Y1, Y14, Y1
-	VMOVDQU  constant13<>+0(SB), Y14
-	VMOVDQU  Y6, 256(CX)
-	VPMULUDQ 64(CX), Y14, Y6
-	VPMULUDQ Y11, Y6, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ Y5, Y15, Y5
-	VPADDQ   (CX), Y5, Y5
-	VPMULUDQ Y7, Y4, Y4
-	VPADDQ   Y0, Y4, Y0
-	VPMULUDQ Y7, Y9, Y4
-	VPADDQ   Y10, Y4, Y4
-	VPMULUDQ 32(CX), Y7, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ Y7, Y13, Y10
-	VPADDQ   Y1, Y10, Y1
-	VPMULUDQ constant26<>+0(SB), Y12, Y10
-	VPMULUDQ Y7, Y10, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ Y7, Y6, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPMULUDQ Y7, Y15, Y7
-	VPADDQ   160(CX), Y7, Y7
-	VPMULUDQ Y9, Y9, Y11
-	VPADDQ   Y2, Y11, Y2
-	VPADDQ   Y9, Y9, Y11
-	VMOVDQU  Y2, (CX)
-	VPMULUDQ Y11, Y8, Y2
-	VPADDQ   Y1, Y2, Y1
-	VPMULUDQ Y13, Y14, Y2
-	VMOVDQU  Y1, 160(CX)
-	VPMULUDQ Y11, Y2, Y1
-	VPADDQ   Y3, Y1, Y1
-	VPMULUDQ Y9, Y10, Y3
-	VPADDQ   Y5, Y3, Y3
-	VPMULUDQ Y11, Y6, Y5
-	VPADDQ   Y7, Y5, Y5
-	VPMULUDQ Y9, Y15, Y7
-	VPADDQ   128(CX), Y7, Y7
-	VPMULUDQ constant26<>+0(SB), Y8, Y9
-	VPMULUDQ Y8, Y9, Y8
-	VPADDQ   Y1, Y8, Y1
-	VMOVDQU  32(CX), Y8
-	VPMULUDQ Y8, Y2, Y9
-	VPADDQ   Y3, Y9, Y3
-	VPMULUDQ Y8, Y10, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPMULUDQ Y8, Y6, Y9
-	VPADDQ   Y7, Y9, Y7
-	VPMULUDQ Y8, Y15, Y8
-	VPADDQ   224(CX), Y8, Y8
-	VPMULUDQ Y13, Y2, Y2
-	VPADDQ   Y5, Y2, Y2
-	VPMULUDQ Y13, Y10, Y5
-	VPADDQ   Y7, Y5, Y5
-	VPADDQ   Y13, Y13, Y7
-	VPMULUDQ Y7, Y6, Y7
-	VPADDQ   Y8, Y7, Y7
-	VPMULUDQ Y13, Y15, Y8
-	VPADDQ   256(CX), Y8, Y8
-	VPMULUDQ Y12, Y10, Y9
-	VPADDQ   Y7, Y9, Y7
-	VMOVDQU  192(CX), Y9
-	VPMULUDQ Y9, Y6, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPMULUDQ Y9, Y15, Y9
-	VPADDQ   Y0, Y9, Y0
-	VMOVDQU  64(CX), Y9
-	VPMULUDQ Y9, Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPMULUDQ Y9, Y15, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ 96(CX), Y15, Y6
-	VPADDQ   (CX), Y6, Y6
-	VMOVDQU  (AX), Y9
-	VPAND    constant3ffffff<>+0(SB), Y9, Y10
-	VPSRLQ   $0x1a, Y9, Y9
-	VPMULUDQ Y10, Y10, Y11
-	VPADDQ   Y10, Y10, Y10
-	VPMULUDQ Y10, Y9, Y12
-	VMOVDQU  64(AX), Y13
-	VPAND    constant3ffffff<>+0(SB), Y13, Y15
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  Y6, (CX)
-	VPMULUDQ Y10, Y15, Y6
-	VMOVDQU  Y4, 32(CX)
-	VPMULUDQ Y10, Y13, Y4
-	VMOVDQU  Y0, 64(CX)
-	VMOVDQU  128(AX), Y0
-	VMOVDQU  Y8, 96(CX)
-	VPAND    constant3ffffff<>+0(SB), Y0, Y8
-	VPSRLQ   $0x1a, Y0, Y0
-	VMOVDQU  Y7, 128(CX)
-	VPMULUDQ Y10, Y8, Y7
-	VMOVDQU  Y5, 192(CX)
-	VPMULUDQ Y10, Y0, Y5
-	VMOVDQU  Y2, 224(CX)
-	VMOVDQU  192(AX), Y2
-	VMOVDQU  Y3, 256(CX)
-	VPAND    constant3ffffff<>+0(SB), Y2, Y3
-	VPSRLQ   $0x1a, Y2, Y2
-	VMOVDQU  Y1, 288(CX)
-	VPMULUDQ Y10, Y3, Y1
-	VMOVDQU  Y12, 320(CX)
-	VPMULUDQ Y10, Y2, Y12
-	VMOVDQU  256(AX), Y14
-	VMOVDQU  Y11, 352(CX)
-	VPAND    constant3ffffff<>+0(SB), Y14, Y11
-	VPSRLQ   $0x1a, Y14, Y14
-	VMOVDQU  Y11, 384(CX)
-	VPMULUDQ Y10, Y11, Y11
-	VPMULUDQ Y10, Y14, Y10
-	VMOVDQU  Y14, 416(CX)
-	VPADDQ   Y9, Y9, Y14
-	VPMULUDQ Y14, Y9, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPMULUDQ Y14, Y15, Y9
-	VPADDQ   Y4, Y9, Y4
-	VPADDQ   Y13, Y13, Y9
-	VMOVDQU  Y4, 448(CX)
-	VPMULUDQ Y14, Y9, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPMULUDQ Y14, Y8, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPADDQ   Y0, Y0, Y7
-	VMOVDQU  Y6, 480(CX)
-	VPMULUDQ Y14, Y7, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ Y14, Y3, Y6
-	VPADDQ   Y12, Y6, Y6
-	VPADDQ   Y2, Y2, Y12
-	VMOVDQU  Y12, 512(CX)
-	VPMULUDQ Y14, Y12, Y12
-	VPADDQ   Y11, Y12, Y11
-	VPMULUDQ 384(CX), Y14, Y12
-	VPADDQ   Y10, Y12, Y10
-	VMOVDQU  constant26<>+0(SB), Y12
-	VPMULUDQ 416(CX), Y12, Y12
-	VPMULUDQ Y14, Y12, Y14
-	VPADDQ   352(CX), Y14, Y14
-	VMOVDQU  Y7, 352(CX)
-	VPMULUDQ Y15, Y15, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPADDQ   Y15, Y15, Y7
-	VMOVDQU  Y4, 544(CX)
-	VPMULUDQ Y7, Y13, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ Y7, Y8, Y5
-	VPADDQ   Y1, Y5, Y1
-	VPMULUDQ Y7, Y0, Y5
-	VPADDQ   Y6, Y5, Y5
-	VPMULUDQ Y7, Y3, Y6
-	VPADDQ   Y11, Y6, Y6
-	VPMULUDQ Y7, Y2, Y11
-	VPADDQ   Y10, Y11, Y10
-	VMOVDQU  constant13<>+0(SB), Y11
-	VMOVDQU  Y4, 576(CX)
-	VPMULUDQ 384(CX), Y11, Y4
-	VPMULUDQ Y7, Y4, Y7
-	VPADDQ   Y14, Y7, Y7
-	VPMULUDQ Y15, Y12, Y14
-	VPADDQ   320(CX), Y14, Y14
-	VPMULUDQ Y9, Y13, Y13
-	VPADDQ   Y1, Y13, Y1
-	VPMULUDQ Y9, Y8, Y13
-	VPADDQ   Y5, Y13, Y5
-	VPMULUDQ 352(CX), Y9, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ Y9, Y3, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ constant26<>+0(SB), Y2, Y13
-	VPMULUDQ Y9, Y13, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y9, Y4, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y9, Y12, Y9
-	VPADDQ   480(CX), Y9, Y9
-	VPMULUDQ Y8, Y8, Y15
-	VPADDQ   Y6, Y15, Y6
-	VPADDQ   Y8, Y8, Y15
-	VMOVDQU  Y6, 320(CX)
-	VPMULUDQ Y15, Y0, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ Y3, Y11, Y10
-	VPMULUDQ Y15, Y10, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ Y8, Y13, Y11
-	VPADDQ   Y14, Y11, Y11
-	VPMULUDQ Y15, Y4, Y14
-	VPADDQ   Y9, Y14, Y9
-	VPMULUDQ Y8, Y12, Y8
-	VPADDQ   448(CX), Y8, Y8
-	VPMULUDQ constant26<>+0(SB), Y0, Y14
-	VPMULUDQ Y0, Y14, Y0
-	VPADDQ   Y7, Y0, Y0
-	VMOVDQU  352(CX), Y7
-	VPMULUDQ Y7, Y10, Y14
-	VPADDQ   Y11, Y14, Y11
-	VPMULUDQ Y7, Y13, Y14
-	VPADDQ   Y9, Y14, Y9
-	VPMULUDQ Y7, Y4, Y14
-	VPADDQ   Y8, Y14, Y8
-	VPMULUDQ Y7, Y12, Y7
-	VPADDQ   544(CX), Y7, Y7
-	VPMULUDQ Y3, Y10, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y3, Y13, Y10
-	VPADDQ   Y8, Y10, Y8
-	VPADDQ   Y3, Y3, Y10
-	VPMULUDQ Y10, Y4, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPMULUDQ Y3, Y12, Y3
-	VPADDQ   576(CX), Y3, Y3
-	VPMULUDQ Y2, Y13, Y2
-	VPADDQ   Y7, Y2, Y2
-	VMOVDQU  512(CX), Y7
-	VPMULUDQ Y7, Y4, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPMULUDQ Y7, Y12, Y7
-	VPADDQ   Y1, Y7, Y1
-	VMOVDQU  384(CX), Y7
-	VPMULUDQ Y7, Y4, Y4
-	VPADDQ   Y1, Y4, Y1
-	VPMULUDQ Y7, Y12, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ 416(CX), Y12, Y5
-	VPADDQ   320(CX), Y5, Y5
-	VMOVDQU  288(CX), Y7
-	VPADDQ   constant1fffff6800000000<>+0(SB), Y7, Y10
-	VPSUBQ   Y0, Y10, Y10
-	VMOVDQU  constantffffff800000000<>+0(SB), Y12
-	VPADDQ   256(CX), Y12, Y13
-	VPSUBQ   Y11, Y13, Y13
-	VMOVDQU  constant1ffffff800000000<>+0(SB), Y14
-	VPADDQ   224(CX), Y14, Y15
-	VPSUBQ   Y9, Y15, Y15
-	VMOVDQU  Y9, 320(CX)
-	VPADDQ   192(CX), Y12, Y9
-	VPSUBQ   Y8, Y9, Y9
-	VMOVDQU  Y8, 352(CX)
-	VPADDQ   128(CX), Y14, Y8
-	VPSUBQ   Y2, Y8, Y8
-	VMOVDQU  Y2, 384(CX)
-	VPADDQ   96(CX), Y12, Y2
-	VPSUBQ   Y3, Y2, Y2
-	VMOVDQU  Y3, 416(CX)
-	VPADDQ   64(CX), Y14, Y3
-	VPSUBQ   Y1, Y3, Y3
-	VMOVDQU  Y1, 448(CX)
-	VPADDQ   32(CX), Y12, Y1
-	VPSUBQ   Y4, Y1, Y1
-	VPADDQ   (CX), Y14, Y14
-	VPSUBQ   Y5, Y14, Y14
-	VPADDQ   160(CX), Y12, Y12
-	VPSUBQ   Y6, Y12, Y12
-	VMOVDQU  Y6, 480(CX)
-	VPSRLQ   $0x1a, Y10, Y6
-	VPAND    constant3ffffff<>+0(SB), Y10, Y10
-	VPADDQ   Y13, Y6, Y6
-	VPSRLQ   $0x19, Y2, Y13
-	VMOVDQU  Y5, 512(CX)
-	VMOVDQU  constant1ffffff<>+0(SB), Y5
-	VPAND    Y5, Y2, Y2
-	VPADDQ   Y3, Y13, Y3
-	VPSRLQ   $0x19, Y6, Y13
-	VPAND    Y6, Y5, Y6
-	VPADDQ   Y15, Y13, Y13
-	VPSRLQ   $0x1a, Y3, Y15
-	VMOVDQU  Y4, 544(CX)
-	VMOVDQU  constant3ffffff<>+0(SB), Y4
-	VPAND    Y4, Y3, Y3
-	VPADDQ   Y1, Y15, Y1
-	VPSRLQ   $0x1a, Y13, Y15
-	VPAND    Y13, Y4, Y13
-	VPADDQ   Y9, Y15, Y9
-	VPSRLQ   $0x19, Y1, Y15
-	VPAND    Y1, Y5, Y1
-	VPADDQ   Y14, Y15, Y14
-	VPSRLQ   $0x19, Y9, Y15
-	VPAND    Y9, Y5, Y9
-	VPADDQ   Y8, Y15, Y8
-	VPSRLQ   $0x1a, Y14, Y15
-	VPAND    Y14, Y4, Y14
-	VPADDQ   Y12, Y15, Y12
-	VPSRLQ   $0x1a, Y8, Y15
-	VPAND    Y8, Y4, Y8
-	VPADDQ   Y2, Y15, Y2
-	VPSRLQ   $0x19, Y12, Y15
-	VPAND    Y12, Y5, Y12
-	VPADDQ   Y10, Y15, Y10
-	VMOVDQU  Y12, 576(CX)
-	VPADDQ   Y15, Y15, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPSLLQ   $0x04, Y15, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPSRLQ   $0x19, Y2, Y12
-	VPAND    Y2, Y5, Y2
-	VPADDQ   Y3, Y12, Y3
-	VPSRLQ   $0x1a, Y10, Y12
-	VPAND    Y10, Y4, Y10
-	VPADDQ   Y6, Y12, Y6
-	VPADDQ   Y7, Y0, Y0
-	VPADDQ   256(CX), Y11, Y7
-	VMOVDQU  320(CX), Y11
-	VPADDQ   224(CX), Y11, Y11
-	VMOVDQU  352(CX), Y12
-	VPADDQ   192(CX), Y12, Y12
-	VMOVDQU  384(CX), Y15
-	VPADDQ   128(CX), Y15, Y15
-	VMOVDQU  Y1, 128(CX)
-	VMOVDQU  416(CX), Y1
-	VPADDQ   96(CX), Y1, Y1
-	VMOVDQU  Y2, 96(CX)
-	VMOVDQU  448(CX), Y2
-	VPADDQ   64(CX), Y2, Y2
-	VMOVDQU  Y9, 64(CX)
-	VMOVDQU  544(CX), Y9
-	VPADDQ   32(CX), Y9, Y9
-	VMOVDQU  Y6, 32(CX)
-	VMOVDQU  512(CX), Y6
-	VPADDQ   (CX), Y6, Y6
-	VMOVDQU  Y14, (CX)
-	VMOVDQU  480(CX), Y14
-	VPADDQ   160(CX), Y14, Y14
-	VMOVDQU  Y3, 160(CX)
-	VPSRLQ   $0x1a, Y0, Y3
-	VPAND    Y0, Y4, Y0
-	VPADDQ   Y7, Y3, Y3
-	VPSRLQ   $0x19, Y1, Y7
-	VPAND    Y1, Y5, Y1
-	VPADDQ   Y2, Y7, Y2
-	VPSRLQ   $0x19, Y3, Y7
-	VPAND    Y3, Y5, Y3
-	VPADDQ   Y11, Y7, Y7
-	VPSRLQ   $0x1a, Y2, Y11
-	VPAND    Y2, Y4, Y2
-	VPADDQ   Y9, Y11, Y9
-	VPSRLQ   $0x1a, Y7, Y11
-	VPAND    Y7, Y4, Y7
-	VPADDQ   Y12, Y11, Y11
-	VPSRLQ   $0x19, Y9, Y12
-	VPAND    Y9, Y5, Y9
-	VPADDQ   Y6, Y12, Y6
-	VPSRLQ   $0x19, Y11, Y12
-	VPAND    Y11, Y5, Y11
-	VPADDQ   Y15, Y12, Y12
-	VPSRLQ   $0x1a, Y6, Y15
-	VPAND    Y6, Y4, Y6
-	VPADDQ   Y14, Y15, Y14
-	VPSRLQ   $0x1a, Y12, Y15
-	VPAND    Y12, Y4, Y12
-	VPADDQ   Y1, Y15, Y1
-	VPSRLQ   $0x19, Y14, Y15
-	VPAND    Y14, Y5, Y14
-	VPMULUDQ constant13<>+0(SB), Y15, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPSRLQ   $0x19, Y1, Y15
-	VPAND    Y1, Y5, Y1
-	VPADDQ   Y2, Y15, Y2
-	VPSRLQ   $0x1a, Y0, Y15
-	VPAND    Y0, Y4, Y0
-	VPADDQ   Y3, Y15, Y3
-	VMOVDQU  (AX), Y15
-	VMOVDQU  Y14, 192(CX)
-	VPAND    Y15, Y4, Y14
-	VPSRLQ   $0x1a, Y15, Y15
-	VMOVDQU  Y9, 224(CX)
-	VMOVDQU  64(AX), Y9
-	VMOVDQU  Y1, 256(CX)
-	VPAND    Y9, Y4, Y1
-	VPSRLQ   $0x1a, Y9, Y9
-	VMOVDQU  Y11, 288(CX)
-	VMOVDQU  128(AX), Y11
-	VMOVDQU  Y3, 320(CX)
-	VPAND    Y11, Y4, Y3
-	VPSRLQ   $0x1a, Y11, Y11
-	VMOVDQU  Y6, 352(CX)
-	VMOVDQU  192(AX), Y6
-	VMOVDQU  Y2, 384(CX)
-	VPAND    Y6, Y4, Y2
-	VPSRLQ   $0x1a, Y6, Y6
-	VMOVDQU  Y12, 416(CX)
-	VMOVDQU  256(AX), Y12
-	VMOVDQU  Y7, 448(CX)
-	VPAND    Y12, Y4, Y7
-	VPSRLQ   $0x1a, Y12, Y12
-	VMOVDQU  Y8, 480(CX)
-	VMOVDQU  320(AX), Y8
-	VMOVDQU  Y13, 512(CX)
-	VPAND    Y8, Y4, Y13
-	VPSRLQ   $0x1a, Y8, Y8
-	VMOVDQU  Y0, 544(CX)
-	VPMULUDQ Y14, Y13, Y0
-	VMOVDQU  Y10, 608(CX)
-	VPMULUDQ Y1, Y13, Y10
-	VPMULUDQ Y3, Y13, Y5
-	VMOVDQU  Y12, 640(CX)
-	VPMULUDQ Y2, Y13, Y12
-	VMOVDQU  Y13, 672(CX)
-	VPMULUDQ Y7, Y13, Y13
-	VMOVDQU  Y6, 704(CX)
-	VMOVDQU  384(AX), Y6
-	VMOVDQU  Y11, 736(CX)
-	VPAND    Y6, Y4, Y11
-	VPSRLQ   $0x1a, Y6, Y6
-	VMOVDQU  Y6, 768(CX)
-	VPMULUDQ Y14, Y11, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ Y1, Y11, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ Y3, Y11, Y10
-	VPADDQ   Y12, Y10, Y10
-	VPMULUDQ Y2, Y11, Y12
-	VPADDQ   Y13, Y12, Y12
-	VPMULUDQ constant13<>+0(SB), Y11, Y13
-	VPMULUDQ Y7, Y13, Y13
-	VPADDQ   Y0, Y13, Y0
-	VMOVDQU  448(AX), Y13
-	VMOVDQU  Y11, 800(CX)
-	VPAND    Y13, Y4, Y11
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  Y13, 832(CX)
-	VPMULUDQ Y14, Y11, Y13
-	VPADDQ   Y5, Y13, Y5
-	VPMULUDQ Y1, Y11, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ Y3, Y11, Y13
-	VPADDQ   Y12, Y13, Y12
-	VPMULUDQ constant13<>+0(SB), Y11, Y13
-	VMOVDQU  Y11, 864(CX)
-	VPMULUDQ Y2, Y13, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ Y7, Y13, Y11
-	VPADDQ   Y6, Y11, Y6
-	VMOVDQU  512(AX), Y11
-	VPAND    Y11, Y4, Y13
-	VPSRLQ   $0x1a, Y11, Y11
-	VMOVDQU  Y11, 896(CX)
-	VPMULUDQ Y14, Y13, Y11
-	VPADDQ   Y10, Y11, Y10
-	VPMULUDQ Y1, Y13, Y11
-	VPADDQ   Y12, Y11, Y11
-	VPMULUDQ constant13<>+0(SB), Y13, Y12
-	VMOVDQU  Y13, 928(CX)
-	VPMULUDQ Y3, Y12, Y13
-	VPADDQ   Y0, Y13, Y0
-	VPMULUDQ Y2, Y12, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ Y7, Y12, Y12
-	VPADDQ   Y5, Y12, Y5
-	VMOVDQU  576(AX), Y12
-	VPAND    Y12, Y4, Y13
-	VPSRLQ   $0x1a, Y12, Y12
-	VPMULUDQ Y14, Y13, Y4
-	VPADDQ   Y11, Y4, Y4
-	VPMULUDQ constant13<>+0(SB), Y13, Y11
-	VMOVDQU  Y4, 960(CX)
-	VPMULUDQ Y1, Y11, Y4
-	VPADDQ   Y0, Y4, Y0
-	VPMULUDQ Y3, Y11, Y4
-	VPADDQ   Y6, Y4, Y4
-	VPMULUDQ Y2, Y11, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPMULUDQ Y7, Y11, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ Y15, Y8, Y10
-	VPMULUDQ Y9, Y8, Y11
-	VMOVDQU  Y6, 992(CX)
-	VPMULUDQ 736(CX), Y8, Y6
-	VMOVDQU  Y5, 1024(CX)
-	VPMULUDQ 704(CX), Y8, Y5
-	VMOVDQU  Y4, 1056(CX)
-	VPMULUDQ 640(CX), Y8, Y4
-	VMOVDQU  Y0, 1088(CX)
-	VMOVDQU  768(CX), Y0
-	VMOVDQU  Y13, 1120(CX)
-	VPMULUDQ Y0, Y15, Y13
-	VPADDQ   Y11, Y13, Y11
-	VPMULUDQ Y9, Y0, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ 736(CX), Y0, Y13
-	VPADDQ   Y5, Y13, Y5
-	VPMULUDQ 704(CX), Y0, Y13
-	VPADDQ   Y4, Y13, Y4
-	VPMULUDQ constant13<>+0(SB), Y0, Y13
-	VPMULUDQ 640(CX), Y13, Y13
-	VPADDQ   Y10, Y13, Y10
-	VMOVDQU  832(CX), Y13
-	VPMULUDQ Y13, Y15, Y0
-	VPADDQ   Y6, Y0, Y0
-	VPMULUDQ Y9, Y13, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPMULUDQ 736(CX), Y13, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ constant13<>+0(SB), Y13, Y6
-	VPMULUDQ 704(CX), Y6, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 640(CX), Y6, Y6
-	VPADDQ   Y11, Y6, Y6
-	VMOVDQU  896(CX), Y11
-	VPMULUDQ Y11, Y15, Y13
-	VPADDQ   Y5, Y13, Y5
-	VPMULUDQ Y9, Y11, Y13
-	VPADDQ   Y4, Y13, Y4
-	VPMULUDQ constant13<>+0(SB), Y11, Y13
-	VPMULUDQ 736(CX), Y13, Y11
-	VPADDQ   Y10, Y11, Y10
-	VPMULUDQ 704(CX), Y13, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPMULUDQ 640(CX), Y13, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ Y15, Y12, Y11
-	VPADDQ   Y4, Y11, Y4
-	VPMULUDQ constant13<>+0(SB), Y12, Y11
-	VPMULUDQ Y9, Y11, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 736(CX), Y11, Y13
-	VPADDQ   Y6, Y13, Y6
-	VPMULUDQ 704(CX), Y11, Y13
-	VPADDQ   Y0, Y13, Y0
-	VPMULUDQ 640(CX), Y11, Y11
-	VPADDQ   Y5, Y11, Y5
-	VPADDQ   Y14, Y15, Y11
-	VPADDQ   Y1, Y9, Y1
-	VPADDQ   736(CX), Y3, Y3
-	VPADDQ   704(CX), Y2, Y2
-	VPADDQ   640(CX), Y7, Y7
-	VPADDQ   672(CX), Y8, Y8
-	VPMULUDQ Y11, Y8, Y9
-	VPMULUDQ Y1, Y8, Y13
-	VPMULUDQ Y3, Y8, Y14
-	VPMULUDQ Y2, Y8, Y15
-	VPMULUDQ Y7, Y8, Y8
-	VMOVDQU  Y5, 640(CX)
-	VMOVDQU  768(CX), Y5
-	VPADDQ   800(CX), Y5, Y5
-	VMOVDQU  Y0, 672(CX)
-	VPMULUDQ Y11, Y5, Y0
-	VPADDQ   Y13, Y0, Y0
-	VPMULUDQ Y1, Y5, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ Y3, Y5, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ Y2, Y5, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y5, Y5
-	VPMULUDQ Y7, Y5, Y5
-	VPADDQ   Y9, Y5, Y5
-	VMOVDQU  832(CX), Y9
-	VPADDQ   864(CX), Y9, Y9
-	VPMULUDQ Y11, Y9, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y1, Y9, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y3, Y9, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y9, Y9
-	VPMULUDQ Y2, Y9, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ Y7, Y9, Y9
-	VPADDQ   Y0, Y9, Y0
-	VMOVDQU  896(CX), Y9
-	VPADDQ   928(CX), Y9, Y9
-	VPMULUDQ Y11, Y9, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ Y1, Y9, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ constant13<>+0(SB), Y9, Y9
-	VPMULUDQ Y3, Y9, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPMULUDQ Y2, Y9, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ Y7, Y9, Y9
-	VPADDQ   Y13, Y9, Y9
-	VPADDQ   1120(CX), Y12, Y12
-	VPMULUDQ Y11, Y12, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ constant13<>+0(SB), Y12, Y11
-	VPMULUDQ Y1, Y11, Y1
-	VPADDQ   Y5, Y1, Y1
-	VPMULUDQ Y3, Y11, Y3
-	VPADDQ   Y0, Y3, Y0
-	VPMULUDQ Y2, Y11, Y2
-	VPADDQ   Y9, Y2, Y2
-	VPMULUDQ Y7, Y11, Y3
-	VPADDQ   Y14, Y3, Y3
-	VPADDQ   Y4, Y4, Y5
-	VPADDQ   1088(CX), Y5, Y7
-	VPADDQ   Y5, Y5, Y9
-	VPADDQ   Y7, Y9, Y7
-	VPSLLQ   $0x04, Y5, Y5
-	VPADDQ   Y7, Y5, Y5
-	VPADDQ   1088(CX), Y10, Y7
-	VPSUBQ   Y7, Y1, Y1
-	VPADDQ   Y10, Y10, Y7
-	VMOVDQU  1056(CX), Y9
-	VPADDQ   Y9, Y7, Y7
-	VPADDQ   Y9, Y6, Y9
-	VPSUBQ   Y9, Y0, Y0
-	VPADDQ   Y6, Y6, Y6
-	VMOVDQU  1024(CX), Y9
-	VPADDQ   Y9, Y6, Y6
-	VMOVDQU  672(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPSUBQ   Y9, Y2, Y2
-	VPADDQ   Y10, Y10, Y9
-	VMOVDQU  992(CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VMOVDQU  640(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPSUBQ   Y10, Y3, Y3
-	VPADDQ   Y11, Y11, Y10
-	VMOVDQU  960(CX), Y11
-	VPADDQ   Y11, Y10, Y10
-	VPADDQ   Y11, Y4, Y4
-	VPSUBQ   Y4, Y8, Y4
-	VPADDQ   Y5, Y5, Y5
-	VPADDQ   Y1, Y1, Y1
-	VPADDQ   Y7, Y7, Y7
-	VPADDQ   Y0, Y0, Y0
-	VPADDQ   Y6, Y6, Y6
-	VPADDQ   Y2, Y2, Y2
-	VPADDQ   Y9, Y9, Y8
-	VPADDQ   Y3, Y3, Y3
-	VPADDQ   Y10, Y10, Y9
-	VPADDQ   Y4, Y4, Y4
-	VMOVDQU  640(AX), Y10
-	VPAND    constant3ffffff<>+0(SB), Y10, Y11
-	VPSRLQ   $0x1a, Y10, Y10
-	VPMULUDQ Y11, Y11, Y12
-	VPADDQ   Y11, Y11, Y11
-	VPMULUDQ Y11, Y10, Y13
-	VMOVDQU  704(AX), Y14
-	VPAND    constant3ffffff<>+0(SB), Y14, Y15
-	VPSRLQ   $0x1a, Y14, Y14
-	VMOVDQU  Y4, 640(CX)
-	VPMULUDQ Y11, Y15, Y4
-	VMOVDQU  Y6, 672(CX)
-	VPMULUDQ Y11, Y14, Y6
-	VMOVDQU  Y9, 704(CX)
-	VMOVDQU  768(AX), Y9
-	VMOVDQU  Y0, 736(CX)
-	VPAND    constant3ffffff<>+0(SB), Y9, Y0
-	VPSRLQ   $0x1a, Y9, Y9
-	VMOVDQU  Y3, 768(CX)
-	VPMULUDQ Y11, Y0, Y3
-	VMOVDQU  Y7, 800(CX)
-	VPMULUDQ Y11, Y9, Y7
-	VMOVDQU  Y8, 832(CX)
-	VMOVDQU  832(AX), Y8
-	VMOVDQU  Y2, 864(CX)
-	VPAND    constant3ffffff<>+0(SB), Y8, Y2
-	VPSRLQ   $0x1a, Y8, Y8
-	VMOVDQU  Y1, 896(CX)
-	VPMULUDQ Y11, Y2, Y1
-	VMOVDQU  Y5, 928(CX)
-	VPMULUDQ Y11, Y8, Y5
-	VMOVDQU  Y13, 960(CX)
-	VMOVDQU  896(AX), Y13
-	VMOVDQU  Y12, 992(CX)
-	VPAND    constant3ffffff<>+0(SB), Y13, Y12
-	VPSRLQ   $0x1a, Y13, Y13
-	VMOVDQU  Y12, 1024(CX)
-	VPMULUDQ Y11, Y12, Y12
-	VPMULUDQ Y11, Y13, Y11
-	VMOVDQU  Y13, 1056(CX)
-	VPADDQ   Y10, Y10, Y13
-	VPMULUDQ Y13, Y10, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ Y13, Y15, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPADDQ   Y14, Y14, Y10
-	VMOVDQU  Y6, 1088(CX)
-	VPMULUDQ Y13, Y10, Y6
-	VPADDQ   Y3, Y6, Y3
-	VPMULUDQ Y13, Y0, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPADDQ   Y9, Y9, Y7
-	VMOVDQU  Y4, 1120(CX)
-	VPMULUDQ Y13, Y7, Y4
-	VPADDQ   Y1, Y4, Y1
-	VPMULUDQ Y13, Y2, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPADDQ   Y8, Y8, Y5
-	VMOVDQU  Y5, 1152(CX)
-	VPMULUDQ Y13, Y5, Y5
-	VPADDQ   Y12, Y5, Y5
-	VPMULUDQ 1024(CX), Y13, Y12
-	VPADDQ   Y11, Y12, Y11
-	VMOVDQU  constant26<>+0(SB), Y12
-	VPMULUDQ 1056(CX), Y12, Y12
-	VPMULUDQ Y13, Y12, Y13
-	VPADDQ   992(CX), Y13, Y13
-	VMOVDQU  Y7, 992(CX)
-	VPMULUDQ Y15, Y15, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPADDQ   Y15, Y15, Y7
-	VMOVDQU  Y3, 1184(CX)
-	VPMULUDQ Y7, Y14, Y3
-	VPADDQ   Y6, Y3, Y3
-	VPMULUDQ Y7, Y0, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ Y7, Y9, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ Y7, Y2, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPMULUDQ Y7, Y8, Y6
-	VPADDQ   Y11, Y6, Y6
-	VMOVDQU  constant13<>+0(SB), Y11
-	VMOVDQU  Y3, 1216(CX)
-	VPMULUDQ 1024(CX), Y11, Y3
-	VPMULUDQ Y7, Y3, Y7
-	VPADDQ   Y13, Y7, Y7
-	VPMULUDQ Y15, Y12, Y13
-	VPADDQ   960(CX), Y13, Y13
-	VPMULUDQ Y10, Y14, Y14
-	VPADDQ   Y1, Y14, Y1
-	VPMULUDQ Y10, Y0, Y14
-	VPADDQ   Y4, Y14, Y4
-	VPMULUDQ 992(CX), Y10, Y14
-	VPADDQ   Y5, Y14, Y5
-	VPMULUDQ Y10, Y2, Y14
-	VPADDQ   Y6, Y14, Y6
-	VPMULUDQ constant26<>+0(SB), Y8, Y14
-	VPMULUDQ Y10, Y14, Y15
-	VPADDQ   Y7, Y15, Y7
-	VPMULUDQ Y10, Y3, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ Y10, Y12, Y10
-	VPADDQ   1120(CX), Y10, Y10
-	VPMULUDQ Y0, Y0, Y15
-	VPADDQ   Y5, Y15, Y5
-	VPADDQ   Y0, Y0, Y15
-	VMOVDQU  Y5, 960(CX)
-	VPMULUDQ Y15, Y9, Y5
-	VPADDQ   Y6, Y5, Y5
-	VPMULUDQ Y2, Y11, Y6
-	VMOVDQU  Y5, 1120(CX)
-	VPMULUDQ Y15, Y6, Y5
-	VPADDQ   Y7, Y5, Y5
-	VPMULUDQ Y0, Y14, Y7
-	VPADDQ   Y13, Y7, Y7
-	VPMULUDQ Y15, Y3, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ Y0, Y12, Y0
-	VPADDQ   1088(CX), Y0, Y0
-	VPMULUDQ constant26<>+0(SB), Y9, Y13
-	VPMULUDQ Y9, Y13, Y9
-	VPADDQ   Y5, Y9, Y5
-	VMOVDQU  992(CX), Y9
-	VPMULUDQ Y9, Y6, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ Y9, Y14, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ Y9, Y3, Y13
-	VPADDQ   Y0, Y13, Y0
-	VPMULUDQ Y9, Y12, Y9
-	VPADDQ   1184(CX), Y9, Y9
-	VPMULUDQ Y2, Y6, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ Y2, Y14, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPADDQ   Y2, Y2, Y10
-	VPMULUDQ Y10, Y3, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y2, Y12, Y2
-	VPADDQ   1216(CX), Y2, Y2
-	VPMULUDQ Y8, Y14, Y8
-	VPADDQ   Y9, Y8, Y8
-	VMOVDQU  1152(CX), Y9
-	VPMULUDQ Y9, Y3, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ Y9, Y12, Y9
-	VPADDQ   Y1, Y9, Y1
-	VMOVDQU  1024(CX), Y9
-	VPMULUDQ Y9, Y3, Y3
-	VPADDQ   Y1, Y3, Y1
-	VPMULUDQ Y9, Y12, Y3
-	VPADDQ   Y4, Y3, Y3
-	VPMULUDQ 1056(CX), Y12, Y4
-	VPADDQ   960(CX), Y4, Y4
-	VMOVDQU  928(CX), Y9
-	VPSRLQ   $0x1a, Y9, Y10
-	VPAND    constant3ffffff<>+0(SB), Y9, Y12
-	VPADDQ   896(CX), Y10, Y10
-	VMOVDQU  864(CX), Y13
-	VPSRLQ   $0x19, Y13, Y14
-	VMOVDQU  constant1ffffff<>+0(SB), Y15
-	VPAND    Y15, Y13, Y13
-	VPADDQ   832(CX), Y14, Y14
-	VPSRLQ   $0x19, Y10, Y9
-	VPAND    Y10, Y15, Y10
-	VPADDQ   800(CX), Y9, Y9
-	VMOVDQU  Y4, 960(CX)
-	VPSRLQ   $0x1a, Y14, Y4
-	VMOVDQU  Y3, 992(CX)
-	VMOVDQU  constant3ffffff<>+0(SB), Y3
-	VPAND    Y3, Y14, Y14
-	VPADDQ   768(CX), Y4, Y4
-	VMOVDQU  Y1, 1024(CX)
-	VPSRLQ   $0x1a, Y9, Y1
-	VPAND    Y9, Y3, Y9
-	VPADDQ   736(CX), Y1, Y1
-	VMOVDQU  Y9, 1056(CX)
-	VPSRLQ   $0x19, Y4, Y9
-	VPAND    Y4, Y15, Y4
-	VPADDQ   704(CX), Y9, Y9
-	VMOVDQU  Y4, 1088(CX)
-	VPSRLQ   $0x19, Y1, Y4
-	VPAND    Y1, Y15, Y1
-	VPADDQ   672(CX), Y4, Y4
-	VMOVDQU  Y1, 1152(CX)
-	VPSRLQ   $0x1a, Y9, Y1
-	VPAND    Y9, Y3, Y9
-	VPADDQ   640(CX), Y1, Y1
-	VMOVDQU  Y9, 1184(CX)
-	VPSRLQ   $0x1a, Y4, Y9
-	VPAND    Y4, Y3, Y4
-	VPADDQ   Y13, Y9, Y9
-	VPSRLQ   $0x19, Y1, Y13
-	VPAND    Y1, Y15, Y1
-	VPMULUDQ Y13, Y11, Y13
-	VPADDQ   Y12, Y13, Y12
-	VPSRLQ   $0x19, Y9, Y13
-	VPAND    Y9, Y15, Y9
-	VPADDQ   Y14, Y13, Y13
-	VPSRLQ   $0x1a, Y12, Y14
-	VPAND    Y12, Y3, Y12
-	VPADDQ   Y10, Y14, Y10
-	VPADDQ   Y5, Y5, Y5
-	VPADDQ   Y7, Y7, Y7
-	VPADDQ   Y6, Y6, Y6
-	VPADDQ   Y0, Y0, Y0
-	VPADDQ   Y8, Y8, Y8
-	VPADDQ   Y2, Y2, Y2
-	VMOVDQU  1024(CX), Y14
-	VPADDQ   Y14, Y14, Y14
-	VMOVDQU  Y1, 1024(CX)
-	VMOVDQU  992(CX), Y1
-	VPADDQ   Y1, Y1, Y1
-	VMOVDQU  Y9, 992(CX)
-	VMOVDQU  960(CX), Y9
-	VPADDQ   Y9, Y9, Y9
-	VMOVDQU  Y10, 960(CX)
-	VMOVDQU  1120(CX), Y10
-	VPADDQ   Y10, Y10, Y10
-	VPADDQ   Y5, Y5, Y5
-	VPADDQ   Y7, Y7, Y7
-	VPADDQ   Y6, Y6, Y6
-	VPADDQ   Y0, Y0, Y0
-	VPADDQ   Y8, Y8, Y8
-	VPADDQ   Y2, Y2, Y2
-	VPADDQ   Y14, Y14, Y14
-	VPADDQ   Y1, Y1, Y1
-	VPADDQ   Y9, Y9, Y9
-	VPADDQ   Y10, Y10, Y10
-	VPADDQ   constant3ffffed000000000<>+0(SB), Y5, Y5
-	VPSUBQ   928(CX), Y5, Y5
-	VMOVDQU  Y13, 928(CX)
-	VMOVDQU  constant1ffffff000000000<>+0(SB), Y13
-	VPADDQ   Y13, Y7, Y7
-	VPSUBQ   896(CX), Y7, Y7
-	VMOVDQU  Y4, 896(CX)
-	VMOVDQU  constant3ffffff000000000<>+0(SB), Y4
-	VPADDQ   Y4, Y6, Y6
-	VPSUBQ   800(CX), Y6, Y6
-	VPADDQ   Y13, Y0, Y0
-	VPSUBQ   736(CX), Y0, Y0
-	VPADDQ   Y4, Y8, Y8
-	VPSUBQ   672(CX), Y8, Y8
-	VPADDQ   Y13, Y2, Y2
-	VPSUBQ   864(CX), Y2, Y2
-	VPADDQ   Y4, Y14, Y14
-	VPSUBQ   832(CX), Y14, Y14
-	VPADDQ   Y13, Y1, Y1
-	VPSUBQ   768(CX), Y1, Y1
-	VPADDQ   Y4, Y9, Y4
-	VPSUBQ   704(CX), Y4, Y4
-	VPADDQ   Y13, Y10, Y9
-	VPSUBQ   640(CX), Y9, Y9
-	VPSRLQ   $0x1a, Y5, Y10
-	VPAND    Y5, Y3, Y5
-	VPADDQ   Y7, Y10, Y7
-	VPSRLQ   $0x19, Y2, Y10
-	VPAND    Y2, Y15, Y2
-	VPADDQ   Y14, Y10, Y10
-	VPSRLQ   $0x19, Y7, Y13
-	VPAND    Y7, Y15, Y7
-	VPADDQ   Y6, Y13, Y6
-	VPSRLQ   $0x1a, Y10, Y13
-	VPAND    Y10, Y3, Y10
-	VPADDQ   Y1, Y13, Y1
-	VPSRLQ   $0x1a, Y6, Y13
-	VPAND    Y6, Y3, Y6
-	VPADDQ   Y0, Y13, Y0
-	VPSRLQ   $0x19, Y1, Y13
-	VPAND    Y1, Y15, Y1
-	VPADDQ   Y4, Y13, Y4
-	VPSRLQ   $0x19, Y0, Y13
-	VPAND    Y0, Y15, Y0
-	VPADDQ   Y8, Y13, Y8
-	VPSRLQ   $0x1a, Y4, Y13
-	VPAND    Y4, Y3, Y4
-	VPADDQ   Y9, Y13, Y9
-	VPSRLQ   $0x1a, Y8, Y13
-	VPAND    Y8, Y3, Y8
-	VPADDQ   Y2, Y13, Y2
-	VPSRLQ   $0x19, Y9, Y13
-	VPAND    Y9, Y15, Y9
-	VPADDQ   Y5, Y13, Y5
-	VPADDQ   Y13, Y13, Y14
-	VPADDQ   Y5, Y14, Y5
-	VPSLLQ   $0x04, Y13, Y13
-	VPADDQ   Y5, Y13, Y5
-	VPSRLQ   $0x19, Y2, Y13
-	VPAND    Y2, Y15, Y2
-	VPADDQ   Y10, Y13, Y10
-	VPSRLQ   $0x1a, Y5, Y13
-	VPAND    Y5, Y3, Y3
-	VPADDQ   Y7, Y13, Y5
-	VMOVDQU  544(CX), Y7
-	VPMULUDQ 608(CX), Y7, Y13
-	VPMULUDQ 512(CX), Y7, Y14
-	VMOVDQU  Y9, 640(CX)
-	VPMULUDQ 480(CX), Y7, Y9
-	VMOVDQU  Y1, 672(CX)
-	VPMULUDQ 160(CX), Y7, Y1
-	VMOVDQU  Y2, 704(CX)
-	VPMULUDQ (CX), Y7, Y2
-	VMOVDQU  Y0, 736(CX)
-	VMOVDQU  448(CX), Y0
-	VMOVDQU  Y5, 768(CX)
-	VPMULUDQ 608(CX), Y0, Y5
-	VPADDQ   Y14, Y5, Y5
-	VPMULUDQ 512(CX), Y0, Y14
-	VPADDQ   Y9, Y14, Y9
-	VPMULUDQ 480(CX), Y0, Y14
-	VPADDQ   Y1, Y14, Y1
-	VPMULUDQ 160(CX), Y0, Y14
-	VPADDQ   Y2, Y14, Y2
-	VPMULUDQ Y0, Y11, Y14
-	VMOVDQU  Y4, 800(CX)
-	VPMULUDQ (CX), Y14, Y4
-	VPADDQ   Y13, Y4, Y4
-	VMOVDQU  416(CX), Y13
-	VMOVDQU  Y10, 832(CX)
-	VPMULUDQ 608(CX), Y13, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ 512(CX), Y13, Y10
-	VPADDQ   Y1, Y10, Y1
-	VPMULUDQ 480(CX), Y13, Y10
-	VPADDQ   Y2, Y10, Y2
-	VPMULUDQ Y13, Y11, Y10
-	VMOVDQU  Y8, 864(CX)
-	VPMULUDQ 160(CX), Y10, Y8
-	VPADDQ   Y4, Y8, Y4
-	VPMULUDQ (CX), Y10, Y8
-	VPADDQ   Y5, Y8, Y5
-	VMOVDQU  384(CX), Y8
-	VMOVDQU  Y6, 1120(CX)
-	VPMULUDQ 608(CX), Y8, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ 512(CX), Y8, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ Y8, Y11, Y6
-	VMOVDQU  Y3, 1216(CX)
-	VPMULUDQ 480(CX), Y6, Y3
-	VPADDQ   Y4, Y3, Y3
-	VPMULUDQ 160(CX), Y6, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ (CX), Y6, Y5
-	VPADDQ   Y9, Y5, Y5
-	VMOVDQU  352(CX), Y9
-	VMOVDQU  Y6, 1248(CX)
-	VPMULUDQ 608(CX), Y9, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ Y9, Y11, Y6
-	VMOVDQU  Y10, 1280(CX)
-	VPMULUDQ 512(CX), Y6, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPMULUDQ 480(CX), Y6, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ 160(CX), Y6, Y10
-	VPADDQ   Y5, Y10, Y5
-	VPMULUDQ (CX), Y6, Y10
-	VPADDQ   Y1, Y10, Y1
-	VMOVDQU  320(CX), Y10
-	VMOVDQU  Y6, 1312(CX)
-	VPMULUDQ 32(CX), Y10, Y6
-	VMOVDQU  Y14, 1344(CX)
-	VPMULUDQ 64(CX), Y10, Y14
-	VMOVDQU  Y12, 1376(CX)
-	VPMULUDQ 96(CX), Y10, Y12
-	VPMULUDQ 128(CX), Y10, Y15
-	VMOVDQU  Y2, 1408(CX)
-	VPMULUDQ 576(CX), Y10, Y2
-	VMOVDQU  Y1, 1440(CX)
-	VMOVDQU  288(CX), Y1
-	VMOVDQU  Y5, 1472(CX)
-	VPMULUDQ 32(CX), Y1, Y5
-	VPADDQ   Y14, Y5, Y5
-	VPMULUDQ 64(CX), Y1, Y14
-	VPADDQ   Y12, Y14, Y12
-	VPMULUDQ 96(CX), Y1, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ 128(CX), Y1, Y15
-	VPADDQ   Y2, Y15, Y2
-	VPMULUDQ Y1, Y11, Y15
-	VMOVDQU  Y15, 1504(CX)
-	VPMULUDQ 576(CX), Y15, Y15
-	VPADDQ   Y6, Y15, Y6
-	VMOVDQU  256(CX), Y15
-	VMOVDQU  Y4, 1536(CX)
-	VPMULUDQ 32(CX), Y15, Y4
-	VPADDQ   Y12, Y4, Y4
-	VPMULUDQ 64(CX), Y15, Y12
-	VPADDQ   Y14, Y12, Y12
-	VPMULUDQ 96(CX), Y15, Y14
-	VPADDQ   Y2, Y14, Y2
-	VPMULUDQ Y15, Y11, Y14
-	VMOVDQU  Y3, 1568(CX)
-	VPMULUDQ 128(CX), Y14, Y3
-	VPADDQ   Y6, Y3, Y3
-	VPMULUDQ 576(CX), Y14, Y6
-	VPADDQ   Y5, Y6, Y5
-	VMOVDQU  224(CX), Y6
-	VMOVDQU  Y14, 1600(CX)
-	VPMULUDQ 32(CX), Y6, Y14
-	VPADDQ   Y12, Y14, Y12
-	VPMULUDQ 64(CX), Y6, Y14
-	VPADDQ   Y2, Y14, Y2
-	VPMULUDQ Y6, Y11, Y14
-	VPMULUDQ 96(CX), Y14, Y9
-	VPADDQ   Y3, Y9, Y3
-	VPMULUDQ 128(CX), Y14, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPMULUDQ 576(CX), Y14, Y9
-	VPADDQ   Y4, Y9, Y4
-	VMOVDQU  192(CX), Y9
-	VMOVDQU  Y14, 1632(CX)
-	VPMULUDQ 32(CX), Y9, Y14
-	VPADDQ   Y2, Y14, Y2
-	VPMULUDQ Y9, Y11, Y14
-	VMOVDQU  Y2, 1664(CX)
-	VPMULUDQ 64(CX), Y14, Y2
-	VPADDQ   Y3, Y2, Y2
-	VPMULUDQ 96(CX), Y14, Y3
-	VPADDQ   Y5, Y3, Y3
-	VPMULUDQ 128(CX), Y14, Y5
-	VPADDQ   Y4, Y5, Y4
-	VPMULUDQ 576(CX), Y14, Y5
-	VPADDQ   Y12, Y5, Y5
-	VMOVDQU  608(CX), Y12
-	VPADDQ   32(CX), Y12, Y12
-	VMOVDQU  Y14, 1696(CX)
-	VMOVDQU  512(CX), Y14
-	VPADDQ   64(CX), Y14, Y14
-	VMOVDQU  Y5, 1728(CX)
-	VMOVDQU  480(CX), Y5
-	VPADDQ   96(CX), Y5, Y5
-	VMOVDQU  Y4, 1760(CX)
-	VMOVDQU  160(CX), Y4
-	VPADDQ   128(CX), Y4, Y4
-	VMOVDQU  Y3, 1792(CX)
-	VMOVDQU  (CX), Y3
-	VPADDQ   576(CX), Y3, Y3
-	VPADDQ   Y7, Y10, Y10
-	VPMULUDQ Y12, Y10, Y7
-	VMOVDQU  Y2, 1824(CX)
-	VPMULUDQ Y14, Y10, Y2
-	VPMULUDQ Y5, Y10, Y9
-	VPMULUDQ Y4, Y10, Y6
-	VMOVDQU  Y10, 1856(CX)
-	VPMULUDQ Y3, Y10, Y10
-	VPADDQ   Y0, Y1, Y1
-	VPMULUDQ Y12, Y1, Y0
-	VPADDQ   Y2, Y0, Y0
-	VPMULUDQ Y14, Y1, Y2
-	VPADDQ   Y9, Y2, Y2
-	VPMULUDQ Y5, Y1, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPMULUDQ Y4, Y1, Y9
-	VPADDQ   Y10, Y9, Y9
-	VPMULUDQ Y1, Y11, Y10
-	VMOVDQU  Y10, 1888(CX)
-	VPMULUDQ Y3, Y10, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPADDQ   Y13, Y15, Y10
-	VMOVDQU  Y1, 1920(CX)
-	VPMULUDQ Y12, Y10, Y1
-	VPADDQ   Y2, Y1, Y1
-	VPMULUDQ Y14, Y10, Y2
-	VPADDQ   Y6, Y2, Y2
-	VPMULUDQ Y5, Y10, Y6
-	VPADDQ   Y9, Y6, Y6
-	VPMULUDQ Y10, Y11, Y9
-	VMOVDQU  Y10, 1952(CX)
-	VPMULUDQ Y4, Y9, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPMULUDQ Y3, Y9, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPADDQ   224(CX), Y8, Y10
-	VMOVDQU  Y9, 1984(CX)
-	VPMULUDQ Y12, Y10, Y9
-	VPADDQ   Y2, Y9, Y2
-	VPMULUDQ Y14, Y10, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPMULUDQ Y10, Y11, Y9
-	VMOVDQU  Y10, 2016(CX)
-	VPMULUDQ Y5, Y9, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPMULUDQ Y4, Y9, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ Y3, Y9, Y10
-	VPADDQ   Y1, Y10, Y1
-	VMOVDQU  352(CX), Y10
-	VMOVDQU  Y9, 2048(CX)
-	VPADDQ   192(CX), Y10, Y9
-	VMOVDQU  Y12, 2080(CX)
-	VPMULUDQ Y12, Y9, Y12
-	VPADDQ   Y6, Y12, Y6
-	VPMULUDQ Y9, Y11, Y12
-	VMOVDQU  Y14, 2112(CX)
-	VPMULUDQ Y14, Y12, Y14
-	VPADDQ   Y7, Y14, Y7
-	VPMULUDQ Y5, Y12, Y14
-	VPADDQ   Y0, Y14, Y0
-	VPMULUDQ Y4, Y12, Y14
-	VPADDQ   Y1, Y14, Y1
-	VPMULUDQ Y3, Y12, Y14
-	VPADDQ   Y2, Y14, Y2
-	VMOVDQU  1664(CX), Y14
-	VMOVDQU  Y3, 2144(CX)
-	VPADDQ   Y14, Y14, Y3
-	VMOVDQU  Y4, 2176(CX)
-	VPADDQ   1568(CX), Y3, Y4
-	VMOVDQU  Y5, 2208(CX)
-	VPADDQ   Y3, Y3, Y5
-	VPADDQ   Y4, Y5, Y4
-	VPSLLQ   $0x04, Y3, Y3
-	VPADDQ   Y4, Y3, Y3
-	VMOVDQU  1824(CX), Y4
-	VPADDQ   1568(CX), Y4, Y5
-	VPSUBQ   Y5, Y7, Y5
-	VPADDQ   Y4, Y4, Y4
-	VMOVDQU  1536(CX), Y7
-	VPADDQ   Y7, Y4, Y4
-	VMOVDQU  Y12, 1568(CX)
-	VMOVDQU  1792(CX), Y12
-	VPADDQ   Y12, Y7, Y7
-	VPSUBQ   Y7, Y0, Y0
-	VPADDQ   Y12, Y12, Y7
-	VMOVDQU  1472(CX), Y12
-	VPADDQ   Y12, Y7, Y7
-	VMOVDQU  Y9, 1536(CX)
-	VMOVDQU  1760(CX), Y9
-	VPADDQ   Y9, Y12, Y12
-	VPSUBQ   Y12, Y1, Y1
-	VPADDQ   Y9, Y9, Y9
-	VMOVDQU  1440(CX), Y12
-	VPADDQ   Y12, Y9, Y9
-	VMOVDQU  1728(CX), Y15
-	VPADDQ   Y15, Y12, Y12
-	VPSUBQ   Y12, Y2, Y2
-	VPADDQ   Y15, Y15, Y12
-	VMOVDQU  1408(CX), Y15
-	VPADDQ   Y15, Y12, Y12
-	VPADDQ   Y15, Y14, Y14
-	VPSUBQ   Y14, Y6, Y6
-	VPAND    constant1ffffff<>+0(SB), Y5, Y14
-	VPSLLQ   $0x1a, Y14, Y14
-	VPADDQ   Y3, Y14, Y3
-	VPSRLQ   $0x19, Y6, Y14
-	VPMULUDQ Y14, Y11, Y14
-	VPADDQ   Y3, Y14, Y3
-	VPAND    constant1ffffff<>+0(SB), Y0, Y14
-	VPSLLQ   $0x1a, Y14, Y14
-	VPADDQ   Y4, Y14, Y4
-	VPSRLQ   $0x19, Y5, Y5
-	VPADDQ   Y4, Y5, Y4
-	VPAND    constant1ffffff<>+0(SB), Y1, Y5
-	VPSLLQ   $0x1a, Y5, Y5
-	VPADDQ   Y7, Y5, Y5
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y5, Y0, Y0
-	VPAND    constant1ffffff<>+0(SB), Y2, Y5
-	VPSLLQ   $0x1a, Y5, Y5
-	VPADDQ   Y9, Y5, Y5
-	VPSRLQ   $0x19, Y1, Y1
-	VPADDQ   Y5, Y1, Y1
-	VPAND    constant1ffffff<>+0(SB), Y6, Y5
-	VPSLLQ   $0x1a, Y5, Y5
-	VPADDQ   Y12, Y5, Y5
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y5, Y2, Y2
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y5
-	VPAND    Y5, Y3, Y6
-	VPSRLQ   $0x33, Y2, Y7
-	VPMULUDQ Y7, Y11, Y7
-	VPADDQ   Y6, Y7, Y6
-	VPAND    Y4, Y5, Y7
-	VPSRLQ   $0x33, Y3, Y3
-	VPADDQ   Y7, Y3, Y3
-	VPAND    Y0, Y5, Y7
-	VPSRLQ   $0x33, Y4, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPAND    Y1, Y5, Y7
-	VPSRLQ   $0x33, Y0, Y0
-	VPADDQ   Y7, Y0, Y0
-	VPAND    Y2, Y5, Y2
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y2, Y1, Y1
-	VMOVDQU  Y6, 960(AX)
-	VMOVDQU  Y3, 1024(AX)
-	VMOVDQU  Y4, 1088(AX)
-	VMOVDQU  Y0, 1152(AX)
-	VMOVDQU  Y1, 1216(AX)
-	VMOVDQU  544(CX), Y0
-	VPMULUDQ 1376(CX), Y0, Y1
-	VPMULUDQ 1056(CX), Y0, Y2
-	VPMULUDQ 896(CX), Y0, Y3
-	VPMULUDQ 928(CX), Y0, Y4
-	VPMULUDQ 1184(CX), Y0, Y0
-	VMOVDQU  448(CX), Y6
-	VPMULUDQ 1376(CX), Y6, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ 1056(CX), Y6, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ 896(CX), Y6, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPMULUDQ 928(CX), Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VMOVDQU  1184(CX), Y6
-	VPMULUDQ 1344(CX), Y6, Y7
-	VPADDQ   Y1, Y7, Y1
-	VPMULUDQ 1376(CX), Y13, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ 1056(CX), Y13, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPMULUDQ 896(CX), Y13, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1280(CX), Y7
-	VPMULUDQ 928(CX), Y7, Y9
-	VPADDQ   Y1, Y9, Y1
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ 1376(CX), Y8, Y7
-	VPADDQ   Y4, Y7, Y4
-	VPMULUDQ 1056(CX), Y8, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1248(CX), Y7
-	VPMULUDQ 896(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 928(CX), Y7, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ 1376(CX), Y10, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1312(CX), Y7
-	VPMULUDQ 1056(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 896(CX), Y7, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ 928(CX), Y7, Y8
-	VPADDQ   Y3, Y8, Y3
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y4, Y7, Y4
-	VMOVDQU  320(CX), Y7
-	VPMULUDQ 960(CX), Y7, Y8
-	VPMULUDQ 1152(CX), Y7, Y9
-	VPMULUDQ 992(CX), Y7, Y10
-	VPMULUDQ 1088(CX), Y7, Y12
-	VPMULUDQ 1024(CX), Y7, Y7
-	VMOVDQU  288(CX), Y13
-	VPMULUDQ 960(CX), Y13, Y14
-	VPADDQ   Y9, Y14, Y9
-	VPMULUDQ 1152(CX), Y13, Y14
-	VPADDQ   Y10, Y14, Y10
-	VPMULUDQ 992(CX), Y13, Y14
-	VPADDQ   Y12, Y14, Y12
-	VPMULUDQ 1088(CX), Y13, Y13
-	VPADDQ   Y7, Y13, Y7
-	VMOVDQU  1024(CX), Y13
-	VPMULUDQ 1504(CX), Y13, Y14
-	VPADDQ   Y8, Y14, Y8
-	VMOVDQU  256(CX), Y14
-	VPMULUDQ 960(CX), Y14, Y15
-	VPADDQ   Y10, Y15, Y10
-	VPMULUDQ 1152(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 992(CX), Y14, Y14
-	VPADDQ   Y7, Y14, Y7
-	VMOVDQU  1600(CX), Y14
-	VPMULUDQ 1088(CX), Y14, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ Y13, Y14, Y14
-	VPADDQ   Y9, Y14, Y9
-	VMOVDQU  224(CX), Y14
-	VPMULUDQ 960(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 1152(CX), Y14, Y14
-	VPADDQ   Y7, Y14, Y7
-	VMOVDQU  1632(CX), Y14
-	VPMULUDQ 992(CX), Y14, Y15
-	VPADDQ   Y8, Y15, Y8
-	VPMULUDQ 1088(CX), Y14, Y15
-	VPADDQ   Y9, Y15, Y9
-	VPMULUDQ Y13, Y14, Y14
-	VPADDQ   Y10, Y14, Y10
-	VMOVDQU  960(CX), Y14
-	VPMULUDQ 192(CX), Y14, Y15
-	VPADDQ   Y7, Y15, Y7
-	VMOVDQU  1696(CX), Y15
-	VPMULUDQ 1152(CX), Y15, Y5
-	VPADDQ   Y8, Y5, Y5
-	VPMULUDQ 992(CX), Y15, Y8
-	VPADDQ   Y9, Y8, Y8
-	VPMULUDQ 1088(CX), Y15, Y9
-	VPADDQ   Y10, Y9, Y9
-	VPMULUDQ Y13, Y15, Y10
-	VPADDQ   Y12, Y10, Y10
-	VPADDQ   1376(CX), Y14, Y12
-	VMOVDQU  1056(CX), Y15
-	VPADDQ   1152(CX), Y15, Y14
-	VMOVDQU  896(CX), Y15
-	VPADDQ   992(CX), Y15, Y15
-	VMOVDQU  928(CX), Y11
-	VPADDQ   1088(CX), Y11, Y11
-	VPADDQ   Y6, Y13, Y13
-	VMOVDQU  1856(CX), Y6
-	VMOVDQU  Y0, 192(CX)
-	VPMULUDQ Y6, Y12, Y0
-	VMOVDQU  Y10, 224(CX)
-	VPMULUDQ Y14, Y6, Y10
-	VMOVDQU  Y4, 256(CX)
-	VPMULUDQ Y15, Y6, Y4
-	VMOVDQU  Y9, 288(CX)
-	VPMULUDQ Y11, Y6, Y9
-	VPMULUDQ Y13, Y6, Y6
-	VMOVDQU  Y3, 320(CX)
-	VMOVDQU  1920(CX), Y3
-	VMOVDQU  Y8, 352(CX)
-	VPMULUDQ Y3, Y12, Y8
-	VPADDQ   Y10, Y8, Y8
-	VPMULUDQ Y14, Y3, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ Y15, Y3, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y11, Y3, Y3
-	VPADDQ   Y6, Y3, Y3
-	VPMULUDQ 1888(CX), Y13, Y6
-	VPADDQ   Y0, Y6, Y0
-	VMOVDQU  1952(CX), Y6
-	VPMULUDQ Y6, Y12, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ Y14, Y6, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y15, Y6, Y6
-	VPADDQ   Y3, Y6, Y3
-	VMOVDQU  1984(CX), Y6
-	VPMULUDQ Y6, Y11, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ Y13, Y6, Y6
-	VPADDQ   Y8, Y6, Y6
-	VMOVDQU  2016(CX), Y8
-	VPMULUDQ Y8, Y12, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPMULUDQ Y14, Y8, Y8
-	VPADDQ   Y3, Y8, Y3
-	VMOVDQU  2048(CX), Y8
-	VPMULUDQ Y8, Y15, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ Y11, Y8, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPMULUDQ Y13, Y8, Y8
-	VPADDQ   Y4, Y8, Y4
-	VPMULUDQ 1536(CX), Y12, Y8
-	VPADDQ   Y3, Y8, Y3
-	VMOVDQU  1568(CX), Y8
-	VPMULUDQ Y8, Y14, Y10
-	VPADDQ   Y0, Y10, Y0
-	VPMULUDQ Y15, Y8, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPMULUDQ Y11, Y8, Y10
-	VPADDQ   Y4, Y10, Y4
-	VPMULUDQ Y13, Y8, Y8
-	VPADDQ   Y9, Y8, Y8
-	VPADDQ   Y7, Y7, Y9
-	VPADDQ   Y1, Y9, Y10
-	VMOVDQU  Y13, 384(CX)
-	VPADDQ   Y9, Y9, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPSLLQ   $0x04, Y9, Y9
-	VPADDQ   Y10, Y9, Y9
-	VPADDQ   Y1, Y5, Y1
-	VPSUBQ   Y1, Y0, Y0
-	VPADDQ   Y5, Y5, Y1
-	VPADDQ   Y2, Y1, Y1
-	VMOVDQU  352(CX), Y5
-	VPADDQ   Y5, Y2, Y2
-	VPSUBQ   Y2, Y6, Y2
-	VPADDQ   Y5, Y5, Y5
-	VMOVDQU  320(CX), Y6
-	VPADDQ   Y6, Y5, Y5
-	VMOVDQU  288(CX), Y10
-	VPADDQ   Y10, Y6, Y6
-	VPSUBQ   Y6, Y4, Y4
-	VPADDQ   Y10, Y10, Y6
-	VMOVDQU  256(CX), Y10
-	VPADDQ   Y10, Y6, Y6
-	VMOVDQU  224(CX), Y13
-	VPADDQ   Y13, Y10, Y10
-	VPSUBQ   Y10, Y8, Y8
-	VPADDQ   Y13, Y13, Y10
-	VMOVDQU  192(CX), Y13
-	VPADDQ   Y13, Y10, Y10
-	VPADDQ   Y13, Y7, Y7
-	VPSUBQ   Y7, Y3, Y3
-	VMOVDQU  1216(CX), Y7
-	VPMULUDQ 608(CX), Y7, Y13
-	VMOVDQU  Y11, 192(CX)
-	VPMULUDQ 512(CX), Y7, Y11
-	VMOVDQU  Y15, 224(CX)
-	VPMULUDQ 480(CX), Y7, Y15
-	VMOVDQU  Y14, 256(CX)
-	VPMULUDQ 160(CX), Y7, Y14
-	VMOVDQU  Y12, 288(CX)
-	VPMULUDQ (CX), Y7, Y12
-	VMOVDQU  Y3, 320(CX)
-	VMOVDQU  1120(CX), Y3
-	VMOVDQU  Y10, 352(CX)
-	VPMULUDQ 608(CX), Y3, Y10
-	VPADDQ   Y11, Y10, Y10
-	VPMULUDQ 512(CX), Y3, Y11
-	VPADDQ   Y15, Y11, Y11
-	VPMULUDQ 480(CX), Y3, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPMULUDQ 160(CX), Y3, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ constant13<>+0(SB), Y3, Y15
-	VMOVDQU  Y15, 416(CX)
-	VPMULUDQ (CX), Y15, Y15
-	VPADDQ   Y13, Y15, Y13
-	VMOVDQU  864(CX), Y15
-	VMOVDQU  Y8, 448(CX)
-	VPMULUDQ 608(CX), Y15, Y8
-	VPADDQ   Y11, Y8, Y8
-	VPMULUDQ 512(CX), Y15, Y11
-	VPADDQ   Y14, Y11, Y11
-	VPMULUDQ 480(CX), Y15, Y14
-	VPADDQ   Y12, Y14, Y12
-	VPMULUDQ constant13<>+0(SB), Y15, Y14
-	VMOVDQU  Y6, 544(CX)
-	VPMULUDQ 160(CX), Y14, Y6
-	VPADDQ   Y13, Y6, Y6
-	VPMULUDQ (CX), Y14, Y13
-	VPADDQ   Y10, Y13, Y10
-	VMOVDQU  832(CX), Y13
-	VMOVDQU  Y14, 1248(CX)
-	VPMULUDQ 608(CX), Y13, Y14
-	VPADDQ   Y11, Y14, Y11
-	VPMULUDQ 512(CX), Y13, Y14
-	VPADDQ   Y12, Y14, Y12
-	VPMULUDQ constant13<>+0(SB), Y13, Y14
-	VMOVDQU  Y4, 1280(CX)
-	VPMULUDQ 480(CX), Y14, Y4
-	VPADDQ   Y6, Y4, Y4
-	VPMULUDQ 160(CX), Y14, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPMULUDQ (CX), Y14, Y10
-	VPADDQ   Y8, Y10, Y8
-	VMOVDQU  800(CX), Y10
-	VMOVDQU  Y14, 1312(CX)
-	VPMULUDQ 608(CX), Y10, Y14
-	VPADDQ   Y12, Y14, Y12
-	VPMULUDQ constant13<>+0(SB), Y10, Y14
-	VMOVDQU  Y5, 608(CX)
-	VPMULUDQ 512(CX), Y14, Y5
-	VPADDQ   Y4, Y5, Y4
-	VPMULUDQ 480(CX), Y14, Y5
-	VPADDQ   Y6, Y5, Y5
-	VPMULUDQ 160(CX), Y14, Y6
-	VPADDQ   Y8, Y6, Y6
-	VPMULUDQ (CX), Y14, Y8
-	VPADDQ   Y11, Y8, Y8
-	VMOVDQU  768(CX), Y11
-	VMOVDQU  Y14, (CX)
-	VPMULUDQ 32(CX), Y11, Y14
-	VMOVDQU  Y2, 160(CX)
-	VPMULUDQ 64(CX), Y11, Y2
-	VMOVDQU  Y1, 480(CX)
-	VPMULUDQ 96(CX), Y11, Y1
-	VMOVDQU  Y0, 512(CX)
-	VPMULUDQ 128(CX), Y11, Y0
-	VMOVDQU  Y9, 1344(CX)
-	VPMULUDQ 576(CX), Y11, Y9
-	VMOVDQU  Y12, 1408(CX)
-	VMOVDQU  736(CX), Y12
-	VMOVDQU  Y8, 1440(CX)
-	VPMULUDQ 32(CX), Y12, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ 64(CX), Y12, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 96(CX), Y12, Y8
-	VPADDQ   Y0, Y8, Y0
-	VPMULUDQ 128(CX), Y12, Y8
-	VPADDQ   Y9, Y8, Y8
-	VPMULUDQ constant13<>+0(SB), Y12, Y9
-	VMOVDQU  Y9, 1472(CX)
-	VPMULUDQ 576(CX), Y9, Y9
-	VPADDQ   Y14, Y9, Y9
-	VMOVDQU  704(CX), Y14
-	VMOVDQU  Y6, 1504(CX)
-	VPMULUDQ 32(CX), Y14, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ 64(CX), Y14, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPMULUDQ 96(CX), Y14, Y6
-	VPADDQ   Y8, Y6, Y6
-	VPMULUDQ constant13<>+0(SB), Y14, Y8
-	VMOVDQU  Y5, 1536(CX)
-	VPMULUDQ 128(CX), Y8, Y5
-	VPADDQ   Y9, Y5, Y5
-	VPMULUDQ 576(CX), Y8, Y9
-	VPADDQ   Y2, Y9, Y2
-	VMOVDQU  672(CX), Y9
-	VMOVDQU  Y8, 1568(CX)
-	VPMULUDQ 32(CX), Y9, Y8
-	VPADDQ   Y0, Y8, Y0
-	VPMULUDQ 64(CX), Y9, Y8
-	VPADDQ   Y6, Y8, Y6
-	VPMULUDQ constant13<>+0(SB), Y9, Y8
-	VMOVDQU  Y4, 1600(CX)
-	VPMULUDQ 96(CX), Y8, Y4
-	VPADDQ   Y5, Y4, Y4
-	VPMULUDQ 128(CX), Y8, Y5
-	VPADDQ   Y2, Y5, Y2
-	VPMULUDQ 576(CX), Y8, Y5
-	VPADDQ   Y1, Y5, Y1
-	VMOVDQU  640(CX), Y5
-	VMOVDQU  Y8, 1632(CX)
-	VPMULUDQ 32(CX), Y5, Y8
-	VPADDQ   Y6, Y8, Y6
-	VPMULUDQ constant13<>+0(SB), Y5, Y8
-	VMOVDQU  Y6, 32(CX)
-	VPMULUDQ 64(CX), Y8, Y6
-	VPADDQ   Y4, Y6, Y4
-	VPMULUDQ 96(CX), Y8, Y6
-	VPADDQ   Y2, Y6, Y2
-	VPMULUDQ 128(CX), Y8, Y6
-	VPADDQ   Y1, Y6, Y1
-	VPMULUDQ 576(CX), Y8, Y6
-	VPADDQ   Y0, Y6, Y0
-	VPADDQ   Y7, Y11, Y6
-	VMOVDQU  Y8, 64(CX)
-	VPMULUDQ 2080(CX), Y6, Y8
-	VPMULUDQ 2112(CX), Y6, Y11
-	VPMULUDQ 2208(CX), Y6, Y7
-	VMOVDQU  Y0, 96(CX)
-	VPMULUDQ 2176(CX), Y6, Y0
-	VMOVDQU  Y6, 128(CX)
-	VPMULUDQ 2144(CX), Y6, Y6
-	VPADDQ   Y3, Y12, Y12
-	VPMULUDQ 2080(CX), Y12, Y3
-	VPADDQ   Y11, Y3, Y3
-	VPMULUDQ 2112(CX), Y12, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ 2208(CX), Y12, Y11
-	VPADDQ   Y0, Y11, Y0
-	VPMULUDQ 2176(CX), Y12, Y11
-	VPADDQ   Y6, Y11, Y6
-	VPMULUDQ constant13<>+0(SB), Y12, Y11
-	VMOVDQU  Y11, 576(CX)
-	VPMULUDQ 2144(CX), Y11, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPADDQ   Y15, Y14, Y11
-	VMOVDQU  Y12, 1664(CX)
-	VPMULUDQ 2080(CX), Y11, Y12
-	VPADDQ   Y7, Y12, Y7
-	VPMULUDQ 2112(CX), Y11, Y12
-	VPADDQ   Y0, Y12, Y0
-	VPMULUDQ 2208(CX), Y11, Y12
-	VPADDQ   Y6, Y12, Y6
-	VPMULUDQ constant13<>+0(SB), Y11, Y12
-	VMOVDQU  Y11, 1696(CX)
-	VPMULUDQ 2176(CX), Y12, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ 2144(CX), Y12, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPADDQ   Y13, Y9, Y11
-	VMOVDQU  Y12, 1728(CX)
-	VPMULUDQ 2080(CX), Y11, Y12
-	VPADDQ   Y0, Y12, Y0
-	VPMULUDQ 2112(CX), Y11, Y12
-	VPADDQ   Y6, Y12, Y6
-	VPMULUDQ constant13<>+0(SB), Y11, Y12
-	VMOVDQU  Y11, 1760(CX)
-	VPMULUDQ 2208(CX), Y12, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ 2176(CX), Y12, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ 2144(CX), Y12, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPADDQ   Y10, Y5, Y11
-	VMOVDQU  Y12, 1792(CX)
-	VPMULUDQ 2080(CX), Y11, Y12
-	VPADDQ   Y6, Y12, Y6
-	VPMULUDQ constant13<>+0(SB), Y11, Y12
-	VMOVDQU  Y11, 1824(CX)
-	VPMULUDQ 2112(CX), Y12, Y11
-	VPADDQ   Y8, Y11, Y8
-	VPMULUDQ 2208(CX), Y12, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPMULUDQ 2176(CX), Y12, Y11
-	VPADDQ   Y7, Y11, Y7
-	VPMULUDQ 2144(CX), Y12, Y11
-	VPADDQ   Y0, Y11, Y0
-	VMOVDQU  32(CX), Y11
-	VMOVDQU  Y12, 1856(CX)
-	VPADDQ   Y11, Y11, Y12
-	VPADDQ   1600(CX), Y12, Y5
-	VPADDQ   Y12, Y12, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPSLLQ   $0x04, Y12, Y9
-	VPADDQ   Y5, Y9, Y5
-	VPADDQ   1600(CX), Y4, Y9
-	VPSUBQ   Y9, Y8, Y8
-	VPADDQ   Y4, Y4, Y4
-	VMOVDQU  1536(CX), Y9
-	VPADDQ   Y9, Y4, Y4
-	VPADDQ   Y9, Y2, Y9
-	VPSUBQ   Y9, Y3, Y3
-	VPADDQ   Y2, Y2, Y2
-	VMOVDQU  1504(CX), Y9
-	VPADDQ   Y9, Y2, Y2
-	VPADDQ   Y9, Y1, Y9
-	VPSUBQ   Y9, Y7, Y7
-	VPADDQ   Y1, Y1, Y1
-	VMOVDQU  1440(CX), Y9
-	VPADDQ   Y9, Y1, Y1
-	VMOVDQU  96(CX), Y12
-	VPADDQ   Y12, Y9, Y9
-	VPSUBQ   Y9, Y0, Y0
-	VPADDQ   Y12, Y12, Y9
-	VMOVDQU  1408(CX), Y12
-	VPADDQ   Y12, Y9, Y9
-	VPADDQ   Y12, Y11, Y11
-	VPSUBQ   Y11, Y6, Y6
-	VMOVDQU  1344(CX), Y11
-	VPADDQ   constantfffffb400000000<>+0(SB), Y11, Y12
-	VPSUBQ   Y5, Y12, Y12
-	VMOVDQU  constant7fffffc00000000<>+0(SB), Y14
-	VPADDQ   512(CX), Y14, Y10
-	VPSUBQ   Y8, Y10, Y10
-	VMOVDQU  constantffffffc00000000<>+0(SB), Y13
-	VPADDQ   480(CX), Y13, Y15
-	VPSUBQ   Y4, Y15, Y15
-	VMOVDQU  Y4, 32(CX)
-	VPADDQ   160(CX), Y14, Y4
-	VPSUBQ   Y3, Y4, Y4
-	VMOVDQU  Y3, 96(CX)
-	VPADDQ   608(CX), Y13, Y3
-	VPSUBQ   Y2, Y3, Y3
-	VMOVDQU  Y2, 1408(CX)
-	VPADDQ   1280(CX), Y14, Y2
-	VPSUBQ   Y7, Y2, Y2
-	VMOVDQU  Y7, 1440(CX)
-	VPADDQ   544(CX), Y13, Y7
-	VPSUBQ   Y1, Y7, Y7
-	VMOVDQU  Y1, 1504(CX)
-	VPADDQ   448(CX), Y14, Y1
-	VPSUBQ   Y0, Y1, Y1
-	VPADDQ   352(CX), Y13, Y13
-	VPSUBQ   Y9, Y13, Y13
-	VPADDQ   320(CX), Y14, Y14
-	VPSUBQ   Y6, Y14, Y14
-	VMOVDQU  Y6, 1536(CX)
-	VPAND    constant1ffffff<>+0(SB), Y10, Y6
-	VPSLLQ   $0x1a, Y6, Y6
-	VPADDQ   Y12, Y6, Y6
-	VPSRLQ   $0x19, Y14, Y12
-	VPADDQ   Y6, Y12, Y6
-	VMOVDQU  Y9, 1600(CX)
-	VPADDQ   Y12, Y12, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPSLLQ   $0x04, Y12, Y9
-	VPADDQ   Y6, Y9, Y6
-	VPAND    constant1ffffff<>+0(SB), Y4, Y9
-	VPSLLQ   $0x1a, Y9, Y9
-	VPADDQ   Y15, Y9, Y9
-	VPSRLQ   $0x19, Y10, Y10
-	VPADDQ   Y9, Y10, Y9
-	VPAND    constant1ffffff<>+0(SB), Y2, Y10
-	VPSLLQ   $0x1a, Y10, Y10
-	VPADDQ   Y3, Y10, Y3
-	VPSRLQ   $0x19, Y4, Y4
-	VPADDQ   Y3, Y4, Y3
-	VPAND    constant1ffffff<>+0(SB), Y1, Y4
-	VPSLLQ   $0x1a, Y4, Y4
-	VPADDQ   Y7, Y4, Y4
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y4, Y2, Y2
-	VPAND    constant1ffffff<>+0(SB), Y14, Y4
-	VPSLLQ   $0x1a, Y4, Y4
-	VPADDQ   Y13, Y4, Y4
-	VPSRLQ   $0x19, Y1, Y1
-	VPADDQ   Y4, Y1, Y1
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y4
-	VPAND    Y4, Y6, Y7
-	VPSRLQ   $0x33, Y1, Y10
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPAND    Y9, Y4, Y10
-	VPSRLQ   $0x33, Y6, Y6
-	VPADDQ   Y10, Y6, Y6
-	VPAND    Y3, Y4, Y10
-	VPSRLQ   $0x33, Y9, Y9
-	VPADDQ   Y10, Y9, Y9
-	VPAND    Y2, Y4, Y10
-	VPSRLQ   $0x33, Y3, Y3
-	VPADDQ   Y10, Y3, Y3
-	VPAND    Y1, Y4, Y1
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y1, Y2, Y1
-	VMOVDQU  Y7, (AX)
-	VMOVDQU  Y6, 64(AX)
-	VMOVDQU  Y9, 128(AX)
-	VMOVDQU  Y3, 192(AX)
-	VMOVDQU  Y1, 256(AX)
-	VPADDQ   Y11, Y5, Y1
-	VPADDQ   512(CX), Y8, Y2
-	VMOVDQU  32(CX), Y3
-	VPADDQ   480(CX), Y3, Y3
-	VMOVDQU  96(CX), Y5
-	VPADDQ   160(CX), Y5, Y5
-	VMOVDQU  1408(CX), Y6
-	VPADDQ   608(CX), Y6, Y6
-	VMOVDQU  1440(CX), Y7
-	VPADDQ   1280(CX), Y7, Y7
-	VMOVDQU  1504(CX), Y8
-	VPADDQ   544(CX), Y8, Y8
-	VPADDQ   448(CX), Y0, Y0
-	VMOVDQU  1600(CX), Y9
-	VPADDQ   352(CX), Y9, Y9
-	VMOVDQU  1536(CX), Y10
-	VPADDQ   320(CX), Y10, Y10
-	VPAND    constant1ffffff<>+0(SB), Y2, Y11
-	VPSLLQ   $0x1a, Y11, Y11
-	VPADDQ   Y1, Y11, Y1
-	VPSRLQ   $0x19, Y10, Y11
-	VPMULUDQ constant13<>+0(SB), Y11, Y11
-	VPADDQ   Y1, Y11, Y1
-	VPAND    constant1ffffff<>+0(SB), Y5, Y11
-	VPSLLQ   $0x1a, Y11, Y11
-	VPADDQ   Y3, Y11, Y3
-	VPSRLQ   $0x19, Y2, Y2
-	VPADDQ   Y3, Y2, Y2
-	VPAND    constant1ffffff<>+0(SB), Y7, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y6, Y3, Y3
-	VPSRLQ   $0x19, Y5, Y5
-	VPADDQ   Y3, Y5, Y3
-	VPAND    constant1ffffff<>+0(SB), Y0, Y5
-	VPSLLQ   $0x1a, Y5, Y5
-	VPADDQ   Y8, Y5, Y5
-	VPSRLQ   $0x19, Y7, Y6
-	VPADDQ   Y5, Y6, Y5
-	VPAND    constant1ffffff<>+0(SB), Y10, Y6
-	VPSLLQ   $0x1a, Y6, Y6
-	VPADDQ   Y9, Y6, Y6
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y6, Y0, Y0
-	VPAND    Y1, Y4, Y6
-	VPSRLQ   $0x33, Y0, Y7
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPADDQ   Y6, Y7, Y6
-	VPAND    Y2, Y4, Y7
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    Y3, Y4, Y7
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y7, Y2, Y2
-	VPAND    Y5, Y4, Y7
-	VPSRLQ   $0x33, Y3, Y3
-	VPADDQ   Y7, Y3, Y3
-	VPAND    Y0, Y4, Y0
-	VPSRLQ   $0x33, Y5, Y5
-	VPADDQ   Y0, Y5, Y0
-	VMOVDQU  Y6, 320(AX)
-	VMOVDQU  Y1, 384(AX)
-	VMOVDQU  Y2, 448(AX)
-	VMOVDQU  Y3, 512(AX)
-	VMOVDQU  Y0, 576(AX)
-	VMOVDQU  1216(CX), Y0
-	VPMULUDQ 1376(CX), Y0, Y1
-	VPMULUDQ 1056(CX), Y0, Y2
-	VPMULUDQ 896(CX), Y0, Y3
-	VPMULUDQ 928(CX), Y0, Y5
-	VPMULUDQ 1184(CX), Y0, Y0
-	VMOVDQU  1120(CX), Y6
-	VPMULUDQ 1376(CX), Y6, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPMULUDQ 1056(CX), Y6, Y7
-	VPADDQ   Y3, Y7, Y3
-	VPMULUDQ 896(CX), Y6, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPMULUDQ 928(CX), Y6, Y6
-	VPADDQ   Y0, Y6, Y0
-	VMOVDQU  1184(CX), Y6
-	VPMULUDQ 416(CX), Y6, Y7
-	VPADDQ   Y1, Y7, Y1
-	VMOVDQU  864(CX), Y7
-	VPMULUDQ 1376(CX), Y7, Y8
-	VPADDQ   Y3, Y8, Y3
-	VPMULUDQ 1056(CX), Y7, Y8
-	VPADDQ   Y5, Y8, Y5
-	VPMULUDQ 896(CX), Y7, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1248(CX), Y7
-	VPMULUDQ 928(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y2, Y7, Y2
-	VMOVDQU  832(CX), Y7
-	VPMULUDQ 1376(CX), Y7, Y8
-	VPADDQ   Y5, Y8, Y5
-	VPMULUDQ 1056(CX), Y7, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  1312(CX), Y7
-	VPMULUDQ 896(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 928(CX), Y7, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ Y6, Y7, Y7
-	VPADDQ   Y3, Y7, Y3
-	VMOVDQU  800(CX), Y7
-	VPMULUDQ 1376(CX), Y7, Y7
-	VPADDQ   Y0, Y7, Y0
-	VMOVDQU  (CX), Y7
-	VPMULUDQ 1056(CX), Y7, Y8
-	VPADDQ   Y1, Y8, Y1
-	VPMULUDQ 896(CX), Y7, Y8
-	VPADDQ   Y2, Y8, Y2
-	VPMULUDQ 928(CX), Y7, Y8
-	VPADDQ   Y3, Y8, Y3
-	VPMULUDQ Y6, Y7, Y6
-	VPADDQ   Y5, Y6, Y5
-	VMOVDQU  768(CX), Y6
-	VPMULUDQ 960(CX), Y6, Y7
-	VPMULUDQ 1152(CX), Y6, Y8
-	VPMULUDQ 992(CX), Y6, Y9
-	VPMULUDQ 1088(CX), Y6, Y10
-	VPMULUDQ 1024(CX), Y6, Y6
-	VMOVDQU  736(CX), Y11
-	VPMULUDQ 960(CX), Y11, Y12
-	VPADDQ   Y8, Y12, Y8
-	VPMULUDQ 1152(CX), Y11, Y12
-	VPADDQ   Y9, Y12, Y9
-	VPMULUDQ 992(CX), Y11, Y12
-	VPADDQ   Y10, Y12, Y10
-	VPMULUDQ 1088(CX), Y11, Y11
-	VPADDQ   Y6, Y11, Y6
-	VMOVDQU  1024(CX), Y11
-	VPMULUDQ 1472(CX), Y11, Y12
-	VPADDQ   Y7, Y12, Y7
-	VMOVDQU  704(CX), Y12
-	VPMULUDQ 960(CX), Y12, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ 1152(CX), Y12, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 992(CX), Y12, Y12
-	VPADDQ   Y6, Y12, Y6
-	VMOVDQU  1568(CX), Y12
-	VPMULUDQ 1088(CX), Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ Y11, Y12, Y12
-	VPADDQ   Y8, Y12, Y8
-	VMOVDQU  672(CX), Y12
-	VPMULUDQ 960(CX), Y12, Y13
-	VPADDQ   Y10, Y13, Y10
-	VPMULUDQ 1152(CX), Y12, Y12
-	VPADDQ   Y6, Y12, Y6
-	VMOVDQU  1632(CX), Y12
-	VPMULUDQ 992(CX), Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ 1088(CX), Y12, Y13
-	VPADDQ   Y8, Y13, Y8
-	VPMULUDQ Y11, Y12, Y12
-	VPADDQ   Y9, Y12, Y9
-	VMOVDQU  640(CX), Y12
-	VPMULUDQ 960(CX), Y12, Y12
-	VPADDQ   Y6, Y12, Y6
-	VMOVDQU  64(CX), Y12
-	VPMULUDQ 1152(CX), Y12, Y13
-	VPADDQ   Y7, Y13, Y7
-	VPMULUDQ 992(CX), Y12, Y13
-	VPADDQ   Y8, Y13, Y8
-	VPMULUDQ 1088(CX), Y12, Y13
-	VPADDQ   Y9, Y13, Y9
-	VPMULUDQ Y11, Y12, Y11
-	VPADDQ   Y10, Y11, Y10
-	VMOVDQU  128(CX), Y11
-	VPMULUDQ 288(CX), Y11, Y12
-	VPMULUDQ 256(CX), Y11, Y13
-	VPMULUDQ 224(CX), Y11, Y14
-	VPMULUDQ 192(CX), Y11, Y15
-	VPMULUDQ 384(CX), Y11, Y11
-	VMOVDQU  1664(CX), Y4
-	VMOVDQU  Y0, (CX)
-	VPMULUDQ 288(CX), Y4, Y0
-	VPADDQ   Y13, Y0, Y0
-	VPMULUDQ 256(CX), Y4, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ 224(CX), Y4, Y14
-	VPADDQ   Y15, Y14, Y14
-	VPMULUDQ 192(CX), Y4, Y4
-	VPADDQ   Y11, Y4, Y4
-	VMOVDQU  384(CX), Y11
-	VPMULUDQ 576(CX), Y11, Y15
-	VPADDQ   Y12, Y15, Y12
-	VMOVDQU  1696(CX), Y15
-	VMOVDQU  Y10, 32(CX)
-	VPMULUDQ 288(CX), Y15, Y10
-	VPADDQ   Y13, Y10, Y10
-	VPMULUDQ 256(CX), Y15, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPMULUDQ 224(CX), Y15, Y14
-	VPADDQ   Y4, Y14, Y4
-	VMOVDQU  1728(CX), Y14
-	VPMULUDQ 192(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ Y11, Y14, Y14
-	VPADDQ   Y0, Y14, Y0
-	VMOVDQU  1760(CX), Y14
-	VPMULUDQ 288(CX), Y14, Y15
-	VPADDQ   Y13, Y15, Y13
-	VPMULUDQ 256(CX), Y14, Y14
-	VPADDQ   Y4, Y14, Y4
-	VMOVDQU  1792(CX), Y14
-	VPMULUDQ 224(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 192(CX), Y14, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ Y11, Y14, Y14
-	VPADDQ   Y10, Y14, Y10
-	VMOVDQU  1824(CX), Y14
-	VPMULUDQ 288(CX), Y14, Y14
-	VPADDQ   Y4, Y14, Y4
-	VMOVDQU  1856(CX), Y14
-	VPMULUDQ 256(CX), Y14, Y15
-	VPADDQ   Y12, Y15, Y12
-	VPMULUDQ 224(CX), Y14, Y15
-	VPADDQ   Y0, Y15, Y0
-	VPMULUDQ 192(CX), Y14, Y15
-	VPADDQ   Y10, Y15, Y10
-	VPMULUDQ Y11, Y14, Y11
-	VPADDQ   Y13, Y11, Y11
-	VPADDQ   Y6, Y6, Y13
-	VPADDQ   Y1, Y13, Y14
-	VPADDQ   Y13, Y13, Y15
-	VPADDQ   Y14, Y15, Y14
-	VPSLLQ   $0x04, Y13, Y13
-	VPADDQ   Y14, Y13, Y13
-	VPADDQ   Y1, Y7, Y1
-	VPSUBQ   Y1, Y12, Y1
-	VPADDQ   Y7, Y7, Y7
-	VPADDQ   Y2, Y7, Y7
-	VPADDQ   Y2, Y8, Y2
-	VPSUBQ   Y2, Y0, Y0
-	VPADDQ   Y8, Y8, Y2
-	VPADDQ   Y3, Y2, Y2
-	VPADDQ   Y3, Y9, Y3
-	VPSUBQ   Y3, Y10, Y3
-	VPADDQ   Y9, Y9, Y8
-	VPADDQ   Y5, Y8, Y8
-	VMOVDQU  32(CX), Y9
-	VPADDQ   Y9, Y5, Y5
-	VPSUBQ   Y5, Y11, Y5
-	VPADDQ   Y9, Y9, Y9
-	VMOVDQU  (CX), Y10
-	VPADDQ   Y10, Y9, Y9
-	VPADDQ   Y10, Y6, Y6
-	VPSUBQ   Y6, Y4, Y4
-	VPAND    constant1ffffff<>+0(SB), Y1, Y6
-	VPSLLQ   $0x1a, Y6, Y6
-	VPADDQ   Y13, Y6, Y6
-	VPSRLQ   $0x19, Y4, Y10
-	VPMULUDQ constant13<>+0(SB), Y10, Y10
-	VPADDQ   Y6, Y10, Y6
-	VPAND    constant1ffffff<>+0(SB), Y0, Y10
-	VPSLLQ   $0x1a, Y10, Y10
-	VPADDQ   Y7, Y10, Y7
-	VPSRLQ   $0x19, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    constant1ffffff<>+0(SB), Y3, Y7
-	VPSLLQ   $0x1a, Y7, Y7
-	VPADDQ   Y2, Y7, Y2
-	VPSRLQ   $0x19, Y0, Y0
-	VPADDQ   Y2, Y0, Y0
-	VPAND    constant1ffffff<>+0(SB), Y5, Y2
-	VPSLLQ   $0x1a, Y2, Y2
-	VPADDQ   Y8, Y2, Y2
-	VPSRLQ   $0x19, Y3, Y3
-	VPADDQ   Y2, Y3, Y2
-	VPAND    constant1ffffff<>+0(SB), Y4, Y3
-	VPSLLQ   $0x1a, Y3, Y3
-	VPADDQ   Y9, Y3, Y3
-	VPSRLQ   $0x19, Y5, Y4
-	VPADDQ   Y3, Y4, Y3
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y4
-	VPAND    Y4, Y6, Y5
-	VPSRLQ   $0x33, Y3, Y7
-	VPMULUDQ constant13<>+0(SB), Y7, Y7
-	VPADDQ   Y5, Y7, Y5
-	VPAND    Y1, Y4, Y7
-	VPSRLQ   $0x33, Y6, Y6
-	VPADDQ   Y7, Y6, Y6
-	VPAND    Y0, Y4, Y7
-	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    Y2, Y4, Y7
-	VPSRLQ   $0x33, Y0, Y0
-	VPADDQ   Y7, Y0, Y0
-	VPAND    Y3, Y4, Y3
-	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y3, Y2, Y2
-	VMOVDQU  Y5, 640(AX)
-	VMOVDQU  Y6, 704(AX)
-	VMOVDQU  Y1, 768(AX)
-	VMOVDQU  Y0, 832(AX)
-	VMOVDQU  Y2, 896(AX)
-	ADDQ     $0x20, AX
-	SUBQ     $0x04, DX
-	JGT      loop10
+	VMOVDQU     (AX), Y0
+	VMOVDQU     constant4330000000000000<>+0(SB), Y1
+	VPADDQ      Y1, Y0, Y0
+	VSUBPD      Y1, Y0, Y0
+	VMOVDQU     64(AX), Y2
+	VPADDQ      Y1, Y2, Y2
+	VSUBPD      Y1, Y2, Y2
+	VMOVDQU     128(AX), Y3
+	VPADDQ      Y1, Y3, Y3
+	VSUBPD      Y1, Y3, Y3
+	VMOVDQU     192(AX), Y4
+	VPADDQ      Y1, Y4, Y4
+	VSUBPD      Y1, Y4, Y4
+	VMOVDQU     256(AX), Y5
+	VPADDQ      Y1, Y5, Y5
+	VSUBPD      Y1, Y5, Y5
+	VPERMQ      $0x24, Y0, Y6
+	VPERMQ      $0x24, Y2, Y7
+	VPERMQ      $0x24, Y3, Y8
+	VPERMQ      $0x24, Y4, Y9
+	VPERMQ      $0x24, Y5, Y10
+	VPERMQ      $0x64, Y0, Y0
+	VPERMQ      $0x64, Y2, Y2
+	VPERMQ      $0x64, Y3, Y3
+	VPERMQ      $0x64, Y4, Y4
+	VPERMQ      $0x64, Y5, Y5
+	VMOVDQU     constant4660000000000000<>+0(SB), Y11
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y6, Y0, Y12
+	VMOVDQU     constant4660000000000003<>+0(SB), Y13
+	VSUBPD      Y13, Y12, Y14
+	VFMSUB231PD Y6, Y0, Y14
+	VMOVAPD     Y11, Y15
+	VFMADD231PD Y6, Y2, Y15
+	VSUBPD      Y13, Y15, Y1
+	VFMSUB231PD Y6, Y2, Y1
+	VPADDQ      Y12, Y1, Y1
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y7, Y0, Y12
+	VMOVDQU     Y14, (CX)
+	VSUBPD      Y13, Y12, Y14
+	VFMSUB231PD Y7, Y0, Y14
+	VPADDQ      Y15, Y12, Y12
+	VPADDQ      Y1, Y14, Y1
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y6, Y3, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y6, Y3, Y15
+	VPADDQ      Y12, Y15, Y12
+	VMOVAPD     Y11, Y15
+	VFMADD231PD Y7, Y2, Y15
+	VMOVDQU     Y1, 32(CX)
+	VSUBPD      Y13, Y15, Y1
+	VFMSUB231PD Y7, Y2, Y1
+	VPADDQ      Y14, Y15, Y14
+	VPADDQ      Y12, Y1, Y1
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y8, Y0, Y12
+	VSUBPD      Y13, Y12, Y15
+	VFMSUB231PD Y8, Y0, Y15
+	VPADDQ      Y14, Y12, Y12
+	VPADDQ      Y1, Y15, Y1
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y6, Y4, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y6, Y4, Y15
+	VPADDQ      Y12, Y15, Y12
+	VMOVAPD     Y11, Y15
+	VFMADD231PD Y7, Y3, Y15
+	VMOVDQU     Y1, 64(CX)
+	VSUBPD      Y13, Y15, Y1
+	VFMSUB231PD Y7, Y3, Y1
+	VPADDQ      Y14, Y15, Y14
+	VPADDQ      Y12, Y1, Y1
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y8, Y2, Y12
+	VSUBPD      Y13, Y12, Y15
+	VFMSUB231PD Y8, Y2, Y15
+	VPADDQ      Y14, Y12, Y12
+	VPADDQ      Y1, Y15, Y1
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y9, Y0, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y9, Y0, Y15
+	VPADDQ      Y12, Y14, Y12
+	VPADDQ      Y1, Y15, Y1
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y6, Y5, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y6, Y5, Y15
+	VPADDQ      Y12, Y15, Y6
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y7, Y4, Y12
+	VSUBPD      Y13, Y12, Y15
+	VFMSUB231PD Y7, Y4, Y15
+	VPADDQ      Y14, Y12, Y12
+	VPADDQ      Y6, Y15, Y6
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y8, Y3, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y8, Y3, Y15
+	VPADDQ      Y12, Y14, Y12
+	VPADDQ      Y6, Y15, Y6
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y9, Y2, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y9, Y2, Y15
+	VPADDQ      Y12, Y14, Y12
+	VPADDQ      Y6, Y15, Y6
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y10, Y0, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y10, Y0, Y15
+	VPADDQ      Y12, Y14, Y0
+	VPADDQ      Y6, Y15, Y6
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y7, Y5, Y12
+	VSUBPD      Y13, Y12, Y14
+	VFMSUB231PD Y7, Y5, Y14
+	VPADDQ      Y0, Y14, Y0
+	VMOVAPD     Y11, Y7
+	VFMADD231PD Y8, Y4, Y7
+	VSUBPD      Y13, Y7, Y14
+	VFMSUB231PD Y8, Y4, Y14
+	VPADDQ      Y12, Y7, Y7
+	VPADDQ      Y0, Y14, Y0
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y9, Y3, Y12
+	VSUBPD      Y13, Y12, Y14
+	VFMSUB231PD Y9, Y3, Y14
+	VPADDQ      Y7, Y12, Y7
+	VPADDQ      Y0, Y14, Y0
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y10, Y2, Y12
+	VSUBPD      Y13, Y12, Y14
+	VFMSUB231PD Y10, Y2, Y14
+	VPADDQ      Y7, Y12, Y2
+	VPADDQ      Y0, Y14, Y0
+	VPADDQ      (CX), Y0, Y7
+	VPADDQ      Y0, Y0, Y12
+	VPADDQ      Y7, Y12, Y7
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y7, Y0, Y0
+	VMOVAPD     Y11, Y7
+	VFMADD231PD Y8, Y5, Y7
+	VSUBPD      Y13, Y7, Y12
+	VFMSUB231PD Y8, Y5, Y12
+	VPADDQ      Y2, Y12, Y2
+	VMOVAPD     Y11, Y8
+	VFMADD231PD Y9, Y4, Y8
+	VSUBPD      Y13, Y8, Y12
+	VFMSUB231PD Y9, Y4, Y12
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y2, Y12, Y2
+	VMOVAPD     Y11, Y8
+	VFMADD231PD Y10, Y3, Y8
+	VSUBPD      Y13, Y8, Y12
+	VFMSUB231PD Y10, Y3, Y12
+	VPADDQ      Y7, Y8, Y3
+	VPADDQ      Y2, Y12, Y2
+	VPADDQ      32(CX), Y2, Y7
+	VPADDQ      Y2, Y2, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VMOVAPD     Y11, Y7
+	VFMADD231PD Y9, Y5, Y7
+	VSUBPD      Y13, Y7, Y8
+	VFMSUB231PD Y9, Y5, Y8
+	VPADDQ      Y3, Y8, Y3
+	VMOVAPD     Y11, Y8
+	VFMADD231PD Y10, Y4, Y8
+	VSUBPD      Y13, Y8, Y9
+	VFMSUB231PD Y10, Y4, Y9
+	VPADDQ      Y7, Y8, Y4
+	VPADDQ      Y3, Y9, Y3
+	VPADDQ      64(CX), Y3, Y7
+	VPADDQ      Y3, Y3, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y7, Y3, Y3
+	VMOVAPD     Y11, Y7
+	VFMADD231PD Y10, Y5, Y7
+	VSUBPD      Y13, Y7, Y8
+	VFMSUB231PD Y10, Y5, Y8
+	VPADDQ      Y4, Y8, Y4
+	VPADDQ      Y1, Y4, Y1
+	VPADDQ      Y4, Y4, Y5
+	VPADDQ      Y1, Y5, Y1
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y1, Y4, Y1
+	VPADDQ      Y6, Y7, Y4
+	VPADDQ      Y7, Y7, Y5
+	VPADDQ      Y4, Y5, Y4
+	VPSLLQ      $0x04, Y7, Y5
+	VPADDQ      Y4, Y5, Y4
+	VPADDQ      constantabbfffffffffffc7<>+0(SB), Y0, Y0
+	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y0, Y0
+	VPADDQ      constant5827ffffffffffd9<>+0(SB), Y2, Y2
+	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y2, Y2
+	VPADDQ      constant48fffffffffffe2<>+0(SB), Y3, Y3
+	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y3, Y3
+	VPADDQ      constantb0f7ffffffffffeb<>+0(SB), Y1, Y1
+	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y1, Y1
+	VPADDQ      constant5d5ffffffffffff4<>+0(SB), Y4, Y4
+	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y4, Y4
+	VPERMQ      $0xf0, Y0, Y5
+	VPERMQ      $0xf0, Y2, Y6
+	VPERMQ      $0xf0, Y3, Y7
+	VPERMQ      $0xf0, Y1, Y8
+	VPERMQ      $0xf0, Y4, Y9
+	VPERMQ      $0xe5, Y0, Y0
+	VPERMQ      $0xe5, Y2, Y2
+	VPERMQ      $0xe5, Y3, Y3
+	VPERMQ      $0xe5, Y1, Y1
+	VPERMQ      $0xe5, Y4, Y4
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y5, Y10
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y6, Y11
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y7, Y12
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y8, Y13
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y9, Y14
+	VPADDQ      Y0, Y10, Y0
+	VPADDQ      Y2, Y11, Y2
+	VPADDQ      Y3, Y12, Y3
+	VPADDQ      Y1, Y13, Y1
+	VPADDQ      Y4, Y14, Y4
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y5, Y5
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y6, Y6
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y7, Y7
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y8, Y8
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y9, Y9
+	VPSUBQ      Y5, Y0, Y0
+	VPSUBQ      Y6, Y2, Y2
+	VPSUBQ      Y7, Y3, Y3
+	VPSUBQ      Y8, Y1, Y1
+	VPSUBQ      Y9, Y4, Y4
+	VPADDQ      constant2003ffffffffb400<>+0(SB), Y0, Y0
+	VMOVDQU     constant2003fffffffffc00<>+0(SB), Y5
+	VPADDQ      Y5, Y2, Y2
+	VPADDQ      Y5, Y3, Y3
+	VPADDQ      Y5, Y1, Y1
+	VPADDQ      Y5, Y4, Y4
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y0, Y6
+	VPSRLQ      $0x33, Y4, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPAND       Y2, Y5, Y7
+	VPSRLQ      $0x33, Y0, Y0
+	VPADDQ      Y7, Y0, Y0
+	VPAND       Y3, Y5, Y7
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VPAND       Y1, Y5, Y7
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y7, Y3, Y3
+	VPAND       Y4, Y5, Y4
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y4, Y1, Y1
+	VMOVDQU     constant4330000000000000<>+0(SB), Y4
+	VPADDQ      Y4, Y6, Y6
+	VMOVDQU     constant4334000000000000<>+0(SB), Y7
+	VSUBPD      Y7, Y6, Y6
+	VPADDQ      Y4, Y0, Y0
+	VSUBPD      Y7, Y0, Y0
+	VPADDQ      Y4, Y2, Y2
+	VSUBPD      Y7, Y2, Y2
+	VPADDQ      Y4, Y3, Y3
+	VSUBPD      Y7, Y3, Y3
+	VPADDQ      Y4, Y1, Y1
+	VSUBPD      Y7, Y1, Y1
+	VPERMQ      $0x2c, Y6, Y4
+	VPERMQ      $0x2c, Y0, Y7
+	VPERMQ      $0x2c, Y2, Y8
+	VPERMQ      $0x2c, Y3, Y9
+	VPERMQ      $0x2c, Y1, Y10
+	VPERMQ      $0x76, Y6, Y6
+	VPERMQ      $0x76, Y0, Y0
+	VPERMQ      $0x76, Y2, Y2
+	VPERMQ      $0x76, Y3, Y3
+	VPERMQ      $0x76, Y1, Y1
+	VMOVDQU     constant4668000000000000<>+0(SB), Y11
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y4, Y6, Y12
+	VMOVDQU     constant4668000000000003<>+0(SB), Y13
+	VSUBPD      Y13, Y12, Y14
+	VFMSUB231PD Y4, Y6, Y14
+	VMOVAPD     Y11, Y15
+	VFMADD231PD Y4, Y0, Y15
+	VSUBPD      Y13, Y15, Y5
+	VFMSUB231PD Y4, Y0, Y5
+	VMOVDQU     Y14, (CX)
+	VMOVAPD     Y15, Y14
+	VFMADD231PD Y7, Y6, Y14
+	VSUBPD      Y15, Y14, Y15
+	VFMSUB231PD Y7, Y6, Y15
+	VADDPD      Y5, Y15, Y15
+	VPADDQ      Y12, Y15, Y5
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y4, Y2, Y12
+	VSUBPD      Y13, Y12, Y15
+	VFMSUB231PD Y4, Y2, Y15
+	VMOVDQU     Y5, 32(CX)
+	VMOVAPD     Y12, Y5
+	VFMADD231PD Y7, Y0, Y5
+	VSUBPD      Y12, Y5, Y12
+	VFMSUB231PD Y7, Y0, Y12
+	VADDPD      Y15, Y12, Y12
+	VPADDQ      Y14, Y12, Y12
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y8, Y6, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y8, Y6, Y15
+	VPADDQ      Y5, Y14, Y5
+	VPADDQ      Y12, Y15, Y12
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y4, Y3, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y4, Y3, Y15
+	VMOVDQU     Y12, 64(CX)
+	VMOVAPD     Y14, Y12
+	VFMADD231PD Y7, Y2, Y12
+	VSUBPD      Y14, Y12, Y14
+	VFMSUB231PD Y7, Y2, Y14
+	VADDPD      Y15, Y14, Y14
+	VPADDQ      Y5, Y14, Y5
+	VMOVAPD     Y11, Y14
+	VFMADD231PD Y8, Y0, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y8, Y0, Y15
+	VMOVDQU     Y10, 96(CX)
+	VMOVAPD     Y14, Y10
+	VFMADD231PD Y9, Y6, Y10
+	VSUBPD      Y14, Y10, Y14
+	VFMSUB231PD Y9, Y6, Y14
+	VADDPD      Y15, Y14, Y14
+	VPADDQ      Y12, Y10, Y10
+	VPADDQ      Y5, Y14, Y5
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y4, Y1, Y12
+	VSUBPD      Y13, Y12, Y14
+	VFMSUB231PD Y4, Y1, Y14
+	VMOVAPD     Y12, Y4
+	VFMADD231PD Y7, Y3, Y4
+	VSUBPD      Y12, Y4, Y12
+	VFMSUB231PD Y7, Y3, Y12
+	VADDPD      Y14, Y12, Y12
+	VPADDQ      Y10, Y12, Y10
+	VMOVAPD     Y11, Y12
+	VFMADD231PD Y8, Y2, Y12
+	VSUBPD      Y13, Y12, Y14
+	VFMSUB231PD Y8, Y2, Y14
+	VMOVAPD     Y12, Y15
+	VFMADD231PD Y9, Y0, Y15
+	VSUBPD      Y12, Y15, Y12
+	VFMSUB231PD Y9, Y0, Y12
+	VADDPD      Y14, Y12, Y12
+	VPADDQ      Y4, Y15, Y4
+	VPADDQ      Y10, Y12, Y10
+	VMOVAPD     Y11, Y12
+	VMOVDQU     96(CX), Y14
+	VFMADD231PD Y14, Y6, Y12
+	VSUBPD      Y13, Y12, Y15
+	VFMSUB231PD Y14, Y6, Y15
+	VPADDQ      Y4, Y12, Y4
+	VPADDQ      Y10, Y15, Y6
+	VMOVAPD     Y11, Y10
+	VFMADD231PD Y7, Y1, Y10
+	VSUBPD      Y13, Y10, Y12
+	VFMSUB231PD Y7, Y1, Y12
+	VMOVAPD     Y10, Y7
+	VFMADD231PD Y8, Y3, Y7
+	VSUBPD      Y10, Y7, Y10
+	VFMSUB231PD Y8, Y3, Y10
+	VADDPD      Y12, Y10, Y10
+	VPADDQ      Y4, Y10, Y4
+	VMOVAPD     Y11, Y10
+	VFMADD231PD Y9, Y2, Y10
+	VSUBPD      Y13, Y10, Y12
+	VFMSUB231PD Y9, Y2, Y12
+	VMOVAPD     Y10, Y15
+	VFMADD231PD Y14, Y0, Y15
+	VSUBPD      Y10, Y15, Y10
+	VFMSUB231PD Y14, Y0, Y10
+	VADDPD      Y12, Y10, Y10
+	VPADDQ      Y7, Y15, Y0
+	VPADDQ      Y4, Y10, Y4
+	VPADDQ      (CX), Y4, Y7
+	VPADDQ      Y4, Y4, Y10
+	VPADDQ      Y7, Y10, Y7
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VMOVAPD     Y11, Y7
+	VFMADD231PD Y8, Y1, Y7
+	VSUBPD      Y13, Y7, Y10
+	VFMSUB231PD Y8, Y1, Y10
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y9, Y3, Y8
+	VSUBPD      Y7, Y8, Y7
+	VFMSUB231PD Y9, Y3, Y7
+	VADDPD      Y10, Y7, Y7
+	VPADDQ      Y0, Y7, Y0
+	VMOVAPD     Y11, Y7
+	VFMADD231PD Y14, Y2, Y7
+	VSUBPD      Y13, Y7, Y10
+	VFMSUB231PD Y14, Y2, Y10
+	VPADDQ      Y8, Y7, Y2
+	VPADDQ      Y0, Y10, Y0
+	VPADDQ      32(CX), Y0, Y7
+	VPADDQ      Y0, Y0, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y7, Y0, Y0
+	VMOVAPD     Y11, Y7
+	VFMADD231PD Y9, Y1, Y7
+	VSUBPD      Y13, Y7, Y8
+	VFMSUB231PD Y9, Y1, Y8
+	VMOVAPD     Y7, Y9
+	VFMADD231PD Y14, Y3, Y9
+	VSUBPD      Y7, Y9, Y7
+	VFMSUB231PD Y14, Y3, Y7
+	VADDPD      Y8, Y7, Y7
+	VPADDQ      Y2, Y7, Y2
+	VPADDQ      64(CX), Y2, Y3
+	VPADDQ      Y2, Y2, Y7
+	VPADDQ      Y3, Y7, Y3
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y3, Y2, Y2
+	VMOVAPD     Y11, Y3
+	VFMADD231PD Y14, Y1, Y3
+	VSUBPD      Y13, Y3, Y7
+	VFMSUB231PD Y14, Y1, Y7
+	VPADDQ      Y9, Y7, Y1
+	VPADDQ      Y5, Y1, Y5
+	VPADDQ      Y1, Y1, Y7
+	VPADDQ      Y5, Y7, Y5
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y5, Y1, Y1
+	VPADDQ      Y6, Y3, Y5
+	VPADDQ      Y3, Y3, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y5, Y3, Y3
+	VPADDQ      constant1747ffffffffff55<>+0(SB), Y4, Y4
+	VPADDQ      constanta27ffffffffffc1<>+0(SB), Y0, Y0
+	VPADDQ      constantc3afffffffffffcf<>+0(SB), Y2, Y2
+	VPADDQ      constantb68fffffffffffdc<>+0(SB), Y1, Y1
+	VPADDQ      constant7017ffffffffffea<>+0(SB), Y3, Y3
+	VPERMQ      $0x00, Y4, Y5
+	VPERMQ      $0x00, Y0, Y6
+	VPERMQ      $0x00, Y2, Y7
+	VPERMQ      $0x00, Y1, Y8
+	VPERMQ      $0x00, Y3, Y9
+	VPERMQ      $0xe5, Y4, Y4
+	VPERMQ      $0xe5, Y0, Y0
+	VPERMQ      $0xe5, Y2, Y2
+	VPERMQ      $0xe5, Y1, Y1
+	VPERMQ      $0xe5, Y3, Y3
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y5, Y10
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y6, Y11
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y7, Y12
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y8, Y13
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y9, Y14
+	VPADDQ      Y4, Y10, Y4
+	VPADDQ      Y0, Y11, Y0
+	VPADDQ      Y2, Y12, Y2
+	VPADDQ      Y1, Y13, Y1
+	VPADDQ      Y3, Y14, Y3
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y5, Y5
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y6, Y6
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y7, Y7
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y8, Y8
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y9, Y9
+	VPSUBQ      Y5, Y4, Y4
+	VPSUBQ      Y6, Y0, Y0
+	VPSUBQ      Y7, Y2, Y2
+	VPSUBQ      Y8, Y1, Y1
+	VPSUBQ      Y9, Y3, Y3
+	VPADDQ      constant3fffffffffff680<>+0(SB), Y4, Y4
+	VMOVDQU     constant3ffffffffffff80<>+0(SB), Y5
+	VPADDQ      Y5, Y0, Y0
+	VPADDQ      Y5, Y2, Y2
+	VPADDQ      Y5, Y1, Y1
+	VPADDQ      Y5, Y3, Y3
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y4, Y6
+	VPSRLQ      $0x33, Y3, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPAND       Y0, Y5, Y7
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VPAND       Y2, Y5, Y7
+	VPSRLQ      $0x33, Y0, Y0
+	VPADDQ      Y7, Y0, Y0
+	VPAND       Y1, Y5, Y7
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VPAND       Y3, Y5, Y3
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y3, Y1, Y1
+	VMOVDQU     Y6, (AX)
+	VMOVDQU     Y4, 64(AX)
+	VMOVDQU     Y0, 128(AX)
+	VMOVDQU     Y2, 192(AX)
+	VMOVDQU     Y1, 256(AX)
+	DECQ        DX
+	JNZ         loop10
+	MOVQ        addend+16(FP), DX
+	MOVQ        scales+24(FP), BX
+	VMOVDQU     (DX), Y0
+	VMOVDQU     constant4330000000000000<>+0(SB), Y1
+	VPADDQ      Y1, Y0, Y0
+	VSUBPD      Y1, Y0, Y0
+	VMOVDQU     (BX), Y2
+	VPADDQ      Y1, Y2, Y2
+	VSUBPD      Y1, Y2, Y2
+	VMOVAPD     constant4660000000000000<>+0(SB), Y3
+	VFMADD231PD Y0, Y2, Y3
+	VSUBPD      constant4660000000000003<>+0(SB), Y3, Y4
+	VFMSUB231PD Y0, Y2, Y4
+	VMOVDQU     64(BX), Y5
+	VPADDQ      Y1, Y5, Y5
+	VSUBPD      Y1, Y5, Y5
+	VMOVDQU     64(DX), Y6
+	VPADDQ      Y1, Y6, Y6
+	VSUBPD      Y1, Y6, Y6
+	VMOVDQU     constant4660000000000000<>+0(SB), Y7
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y0, Y5, Y8
+	VMOVDQU     constant4660000000000003<>+0(SB), Y9
+	VSUBPD      Y9, Y8, Y10
+	VFMSUB231PD Y0, Y5, Y10
+	VPADDQ      Y3, Y10, Y3
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y6, Y2, Y10
+	VSUBPD      Y9, Y10, Y11
+	VFMSUB231PD Y6, Y2, Y11
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y3, Y11, Y3
+	VMOVDQU     128(BX), Y10
+	VPADDQ      Y1, Y10, Y10
+	VSUBPD      Y1, Y10, Y10
+	VMOVDQU     128(DX), Y11
+	VPADDQ      Y1, Y11, Y11
+	VSUBPD      Y1, Y11, Y11
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y0, Y10, Y12
+	VSUBPD      Y9, Y12, Y13
+	VFMSUB231PD Y0, Y10, Y13
+	VPADDQ      Y8, Y13, Y8
+	VMOVAPD     Y7, Y13
+	VFMADD231PD Y6, Y5, Y13
+	VSUBPD      Y9, Y13, Y14
+	VFMSUB231PD Y6, Y5, Y14
+	VPADDQ      Y12, Y13, Y12
+	VPADDQ      Y8, Y14, Y8
+	VMOVAPD     Y7, Y13
+	VFMADD231PD Y11, Y2, Y13
+	VSUBPD      Y9, Y13, Y14
+	VFMSUB231PD Y11, Y2, Y14
+	VPADDQ      Y12, Y13, Y12
+	VPADDQ      Y8, Y14, Y8
+	VMOVDQU     192(BX), Y13
+	VPADDQ      Y1, Y13, Y13
+	VSUBPD      Y1, Y13, Y13
+	VMOVDQU     192(DX), Y14
+	VPADDQ      Y1, Y14, Y14
+	VSUBPD      Y1, Y14, Y14
+	VMOVAPD     Y7, Y15
+	VFMADD231PD Y0, Y13, Y15
+	VMOVDQU     Y8, (CX)
+	VSUBPD      Y9, Y15, Y8
+	VFMSUB231PD Y0, Y13, Y8
+	VPADDQ      Y12, Y8, Y8
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y6, Y10, Y12
+	VMOVDQU     Y3, 32(CX)
+	VSUBPD      Y9, Y12, Y3
+	VFMSUB231PD Y6, Y10, Y3
+	VPADDQ      Y15, Y12, Y12
+	VPADDQ      Y8, Y3, Y3
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y11, Y5, Y8
+	VSUBPD      Y9, Y8, Y15
+	VFMSUB231PD Y11, Y5, Y15
+	VPADDQ      Y12, Y8, Y8
+	VPADDQ      Y3, Y15, Y3
+	VMOVAPD     Y7, Y12
+	VFMADD231PD Y14, Y2, Y12
+	VSUBPD      Y9, Y12, Y15
+	VFMSUB231PD Y14, Y2, Y15
+	VPADDQ      Y8, Y12, Y8
+	VPADDQ      Y3, Y15, Y3
+	VMOVDQU     256(BX), Y12
+	VPADDQ      Y1, Y12, Y12
+	VSUBPD      Y1, Y12, Y12
+	VMOVDQU     256(DX), Y15
+	VPADDQ      Y1, Y15, Y15
+	VSUBPD      Y1, Y15, Y15
+	VMOVAPD     Y7, Y1
+	VFMADD231PD Y0, Y12, Y1
+	VMOVDQU     Y3, 64(CX)
+	VSUBPD      Y9, Y1, Y3
+	VFMSUB231PD Y0, Y12, Y3
+	VPADDQ      Y8, Y3, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y6, Y13, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y6, Y13, Y8
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y11, Y10, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y11, Y10, Y8
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y14, Y5, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y14, Y5, Y8
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y15, Y2, Y3
+	VSUBPD      Y9, Y3, Y8
+	VFMSUB231PD Y15, Y2, Y8
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y2
+	VFMADD231PD Y6, Y12, Y2
+	VSUBPD      Y9, Y2, Y3
+	VFMSUB231PD Y6, Y12, Y3
+	VPADDQ      Y1, Y3, Y1
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y11, Y13, Y3
+	VSUBPD      Y9, Y3, Y6
+	VFMSUB231PD Y11, Y13, Y6
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y14, Y10, Y3
+	VSUBPD      Y9, Y3, Y6
+	VFMSUB231PD Y14, Y10, Y6
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y15, Y5, Y3
+	VSUBPD      Y9, Y3, Y6
+	VFMSUB231PD Y15, Y5, Y6
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y1, Y6, Y1
+	VPADDQ      Y4, Y1, Y3
+	VPADDQ      Y1, Y1, Y4
+	VPADDQ      Y3, Y4, Y3
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y3, Y1, Y1
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y11, Y12, Y3
+	VSUBPD      Y9, Y3, Y4
+	VFMSUB231PD Y11, Y12, Y4
+	VPADDQ      Y2, Y4, Y2
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y14, Y13, Y4
+	VSUBPD      Y9, Y4, Y5
+	VFMSUB231PD Y14, Y13, Y5
+	VPADDQ      Y3, Y4, Y3
+	VPADDQ      Y2, Y5, Y2
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y15, Y10, Y4
+	VSUBPD      Y9, Y4, Y5
+	VFMSUB231PD Y15, Y10, Y5
+	VPADDQ      Y3, Y4, Y3
+	VPADDQ      Y2, Y5, Y2
+	VPADDQ      32(CX), Y2, Y4
+	VPADDQ      Y2, Y2, Y5
+	VPADDQ      Y4, Y5, Y4
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y4, Y2, Y2
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y14, Y12, Y4
+	VSUBPD      Y9, Y4, Y5
+	VFMSUB231PD Y14, Y12, Y5
+	VPADDQ      Y3, Y5, Y3
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y15, Y13, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y15, Y13, Y6
+	VPADDQ      Y4, Y5, Y4
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      (CX), Y3, Y5
+	VPADDQ      Y3, Y3, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y5, Y3, Y3
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y15, Y12, Y5
+	VSUBPD      Y9, Y5, Y6
+	VFMSUB231PD Y15, Y12, Y6
+	VPADDQ      Y4, Y6, Y4
+	VPADDQ      64(CX), Y4, Y6
+	VPADDQ      Y4, Y4, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y6, Y4, Y4
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      Y5, Y5, Y6
+	VPADDQ      Y0, Y6, Y0
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      constantabc3ffffffffffc7<>+0(SB), Y1, Y1
+	VPADDQ      constant582bffffffffffd9<>+0(SB), Y2, Y2
+	VPADDQ      constant493ffffffffffe2<>+0(SB), Y3, Y3
+	VPADDQ      constantb0fbffffffffffeb<>+0(SB), Y4, Y4
+	VPADDQ      constant5d63fffffffffff4<>+0(SB), Y0, Y0
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y1, Y6
+	VPSRLQ      $0x33, Y0, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPAND       Y2, Y5, Y7
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y7, Y1, Y1
+	VPAND       Y3, Y5, Y7
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VPAND       Y4, Y5, Y7
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y7, Y3, Y3
+	VPAND       Y0, Y5, Y0
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y0, Y4, Y0
+	VMOVDQU     constant4330000000000000<>+0(SB), Y4
+	VPADDQ      Y4, Y6, Y6
+	VMOVDQU     constant4334000000000000<>+0(SB), Y7
+	VSUBPD      Y7, Y6, Y6
+	VPADDQ      Y4, Y1, Y1
+	VSUBPD      Y7, Y1, Y1
+	VPADDQ      Y4, Y2, Y2
+	VSUBPD      Y7, Y2, Y2
+	VPADDQ      Y4, Y3, Y3
+	VSUBPD      Y7, Y3, Y3
+	VPADDQ      Y4, Y0, Y0
+	VSUBPD      Y7, Y0, Y0
+	VMOVDQU     (AX), Y8
+	VPADDQ      Y4, Y8, Y8
+	VSUBPD      Y4, Y8, Y8
+	VMOVAPD     constant4668000000000000<>+0(SB), Y9
+	VFMADD231PD Y8, Y6, Y9
+	VSUBPD      constant4668000000000003<>+0(SB), Y9, Y10
+	VFMSUB231PD Y8, Y6, Y10
+	VMOVDQU     64(AX), Y11
+	VPADDQ      Y4, Y11, Y11
+	VSUBPD      Y4, Y11, Y11
+	VMOVDQU     constant4668000000000000<>+0(SB), Y12
+	VMOVAPD     Y12, Y13
+	VFMADD231PD Y8, Y1, Y13
+	VMOVDQU     constant4668000000000003<>+0(SB), Y14
+	VSUBPD      Y14, Y13, Y15
+	VFMSUB231PD Y8, Y1, Y15
+	VPADDQ      Y9, Y15, Y9
+	VMOVAPD     Y12, Y15
+	VFMADD231PD Y11, Y6, Y15
+	VSUBPD      Y14, Y15, Y7
+	VFMSUB231PD Y11, Y6, Y7
+	VPADDQ      Y13, Y15, Y13
+	VPADDQ      Y9, Y7, Y7
+	VMOVDQU     128(AX), Y9
+	VPADDQ      Y4, Y9, Y9
+	VSUBPD      Y4, Y9, Y9
+	VMOVAPD     Y12, Y15
+	VFMADD231PD Y8, Y2, Y15
+	VSUBPD      Y14, Y15, Y5
+	VFMSUB231PD Y8, Y2, Y5
+	VPADDQ      Y13, Y5, Y5
+	VMOVAPD     Y12, Y13
+	VFMADD231PD Y11, Y1, Y13
+	VMOVDQU     Y7, (CX)
+	VSUBPD      Y14, Y13, Y7
+	VFMSUB231PD Y11, Y1, Y7
+	VPADDQ      Y15, Y13, Y13
+	VPADDQ      Y5, Y7, Y5
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y9, Y6, Y7
+	VSUBPD      Y14, Y7, Y15
+	VFMSUB231PD Y9, Y6, Y15
+	VPADDQ      Y13, Y7, Y7
+	VPADDQ      Y5, Y15, Y5
+	VMOVDQU     192(AX), Y13
+	VPADDQ      Y4, Y13, Y13
+	VSUBPD      Y4, Y13, Y13
+	VMOVAPD     Y12, Y15
+	VFMADD231PD Y8, Y3, Y15
+	VMOVDQU     Y5, 32(CX)
+	VSUBPD      Y14, Y15, Y5
+	VFMSUB231PD Y8, Y3, Y5
+	VPADDQ      Y7, Y5, Y5
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y11, Y2, Y7
+	VMOVDQU     Y10, 64(CX)
+	VSUBPD      Y14, Y7, Y10
+	VFMSUB231PD Y11, Y2, Y10
+	VPADDQ      Y15, Y7, Y7
+	VPADDQ      Y5, Y10, Y5
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y9, Y1, Y10
+	VSUBPD      Y14, Y10, Y15
+	VFMSUB231PD Y9, Y1, Y15
+	VPADDQ      Y7, Y10, Y7
+	VPADDQ      Y5, Y15, Y5
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y13, Y6, Y10
+	VSUBPD      Y14, Y10, Y15
+	VFMSUB231PD Y13, Y6, Y15
+	VPADDQ      Y7, Y10, Y7
+	VPADDQ      Y5, Y15, Y5
+	VMOVDQU     256(AX), Y10
+	VPADDQ      Y4, Y10, Y10
+	VSUBPD      Y4, Y10, Y10
+	VMOVAPD     Y12, Y15
+	VFMADD231PD Y8, Y0, Y15
+	VSUBPD      Y14, Y15, Y4
+	VFMSUB231PD Y8, Y0, Y4
+	VPADDQ      Y7, Y4, Y4
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y11, Y3, Y7
+	VSUBPD      Y14, Y7, Y8
+	VFMSUB231PD Y11, Y3, Y8
+	VPADDQ      Y15, Y7, Y7
+	VPADDQ      Y4, Y8, Y4
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y9, Y2, Y8
+	VSUBPD      Y14, Y8, Y15
+	VFMSUB231PD Y9, Y2, Y15
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y4, Y15, Y4
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y13, Y1, Y8
+	VSUBPD      Y14, Y8, Y15
+	VFMSUB231PD Y13, Y1, Y15
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y4, Y15, Y4
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y10, Y6, Y8
+	VSUBPD      Y14, Y8, Y15
+	VFMSUB231PD Y10, Y6, Y15
+	VPADDQ      Y7, Y8, Y6
+	VPADDQ      Y4, Y15, Y4
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y11, Y0, Y7
+	VSUBPD      Y14, Y7, Y8
+	VFMSUB231PD Y11, Y0, Y8
+	VPADDQ      Y6, Y8, Y6
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y9, Y3, Y8
+	VSUBPD      Y14, Y8, Y11
+	VFMSUB231PD Y9, Y3, Y11
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y6, Y11, Y6
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y13, Y2, Y8
+	VSUBPD      Y14, Y8, Y11
+	VFMSUB231PD Y13, Y2, Y11
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y6, Y11, Y6
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y10, Y1, Y8
+	VSUBPD      Y14, Y8, Y11
+	VFMSUB231PD Y10, Y1, Y11
+	VPADDQ      Y7, Y8, Y1
+	VPADDQ      Y6, Y11, Y6
+	VPADDQ      64(CX), Y6, Y7
+	VPADDQ      Y6, Y6, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y7, Y6, Y6
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y9, Y0, Y7
+	VSUBPD      Y14, Y7, Y8
+	VFMSUB231PD Y9, Y0, Y8
+	VPADDQ      Y1, Y8, Y1
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y13, Y3, Y8
+	VSUBPD      Y14, Y8, Y9
+	VFMSUB231PD Y13, Y3, Y9
+	VPADDQ      Y7, Y8, Y7
+	VPADDQ      Y1, Y9, Y1
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y10, Y2, Y8
+	VSUBPD      Y14, Y8, Y9
+	VFMSUB231PD Y10, Y2, Y9
+	VPADDQ      Y7, Y8, Y2
+	VPADDQ      Y1, Y9, Y1
+	VPADDQ      (CX), Y1, Y7
+	VPADDQ      Y1, Y1, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y7, Y1, Y1
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y13, Y0, Y7
+	VSUBPD      Y14, Y7, Y8
+	VFMSUB231PD Y13, Y0, Y8
+	VPADDQ      Y2, Y8, Y2
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y10, Y3, Y8
+	VSUBPD      Y14, Y8, Y9
+	VFMSUB231PD Y10, Y3, Y9
+	VPADDQ      Y7, Y8, Y3
+	VPADDQ      Y2, Y9, Y2
+	VPADDQ      32(CX), Y2, Y7
+	VPADDQ      Y2, Y2, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y10, Y0, Y7
+	VSUBPD      Y14, Y7, Y8
+	VFMSUB231PD Y10, Y0, Y8
+	VPADDQ      Y3, Y8, Y0
+	VPADDQ      Y5, Y0, Y3
+	VPADDQ      Y0, Y0, Y5
+	VPADDQ      Y3, Y5, Y3
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y3, Y0, Y0
+	VPADDQ      Y4, Y7, Y3
+	VPADDQ      Y7, Y7, Y4
+	VPADDQ      Y3, Y4, Y3
+	VPSLLQ      $0x04, Y7, Y4
+	VPADDQ      Y3, Y4, Y3
+	VPADDQ      constantaa47fffffffffee3<>+0(SB), Y6, Y4
+	VPADDQ      constant56f7ffffffffffa9<>+0(SB), Y1, Y1
+	VPADDQ      constant3a7ffffffffffbb<>+0(SB), Y2, Y2
+	VPADDQ      constantb057ffffffffffcd<>+0(SB), Y0, Y0
+	VPADDQ      constant5d07ffffffffffdf<>+0(SB), Y3, Y3
+	VPERMQ      $0xf0, Y4, Y5
+	VPERMQ      $0xf0, Y1, Y6
+	VPERMQ      $0xf0, Y2, Y7
+	VPERMQ      $0xf0, Y0, Y8
+	VPERMQ      $0xf0, Y3, Y9
+	VPERMQ      $0xa5, Y4, Y4
+	VPERMQ      $0xa5, Y1, Y1
+	VPERMQ      $0xa5, Y2, Y2
+	VPERMQ      $0xa5, Y0, Y0
+	VPERMQ      $0xa5, Y3, Y3
+	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y5, Y10
+	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y6, Y11
+	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y7, Y13
+	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y8, Y15
+	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y9, Y14
+	VPADDQ      Y4, Y10, Y4
+	VPADDQ      Y1, Y11, Y1
+	VPADDQ      Y2, Y13, Y2
+	VPADDQ      Y0, Y15, Y0
+	VPADDQ      Y3, Y14, Y3
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y5, Y5
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y6, Y6
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y7, Y7
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y8, Y8
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y9, Y9
+	VPSUBQ      Y5, Y4, Y4
+	VPSUBQ      Y6, Y1, Y1
+	VPSUBQ      Y7, Y2, Y2
+	VPSUBQ      Y8, Y0, Y0
+	VPSUBQ      Y9, Y3, Y3
+	VPADDQ      constant803ffffffffed00<>+0(SB), Y4, Y4
+	VMOVDQU     constant803ffffffffff00<>+0(SB), Y5
+	VPADDQ      Y5, Y1, Y1
+	VPADDQ      Y5, Y2, Y2
+	VPADDQ      Y5, Y0, Y0
+	VPADDQ      Y5, Y3, Y3
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y4, Y6
+	VPSRLQ      $0x33, Y3, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPAND       Y1, Y5, Y7
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VPAND       Y2, Y5, Y7
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y7, Y1, Y1
+	VPAND       Y0, Y5, Y7
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y7, Y2, Y2
+	VPAND       Y3, Y5, Y3
+	VPSRLQ      $0x33, Y0, Y0
+	VPADDQ      Y3, Y0, Y0
+	VMOVDQU     constant4330000000000000<>+0(SB), Y3
+	VPADDQ      Y3, Y6, Y6
+	VMOVDQU     constant4334000000000000<>+0(SB), Y7
+	VSUBPD      Y7, Y6, Y6
+	VPADDQ      Y3, Y4, Y4
+	VSUBPD      Y7, Y4, Y4
+	VPADDQ      Y3, Y1, Y1
+	VSUBPD      Y7, Y1, Y1
+	VPADDQ      Y3, Y2, Y2
+	VSUBPD      Y7, Y2, Y2
+	VPADDQ      Y3, Y0, Y0
+	VSUBPD      Y7, Y0, Y0
+	VPERMQ      $0x2c, Y6, Y3
+	VPERMQ      $0x2c, Y4, Y7
+	VPERMQ      $0x2c, Y1, Y8
+	VPERMQ      $0x2c, Y2, Y9
+	VPERMQ      $0x2c, Y0, Y10
+	VPERMQ      $0x76, Y6, Y6
+	VPERMQ      $0x76, Y4, Y4
+	VPERMQ      $0x76, Y1, Y1
+	VPERMQ      $0x76, Y2, Y2
+	VPERMQ      $0x76, Y0, Y0
+	VMOVAPD     Y12, Y11
+	VFMADD231PD Y3, Y6, Y11
+	VMOVDQU     constant4668000000000003<>+0(SB), Y13
+	VSUBPD      Y13, Y11, Y14
+	VFMSUB231PD Y3, Y6, Y14
+	VMOVAPD     Y12, Y15
+	VFMADD231PD Y3, Y4, Y15
+	VSUBPD      Y13, Y15, Y5
+	VFMSUB231PD Y3, Y4, Y5
+	VMOVDQU     Y14, (CX)
+	VMOVAPD     Y15, Y14
+	VFMADD231PD Y7, Y6, Y14
+	VSUBPD      Y15, Y14, Y15
+	VFMSUB231PD Y7, Y6, Y15
+	VADDPD      Y5, Y15, Y15
+	VPADDQ      Y11, Y15, Y5
+	VMOVAPD     Y12, Y11
+	VFMADD231PD Y3, Y1, Y11
+	VSUBPD      Y13, Y11, Y15
+	VFMSUB231PD Y3, Y1, Y15
+	VMOVDQU     Y5, 32(CX)
+	VMOVAPD     Y11, Y5
+	VFMADD231PD Y7, Y4, Y5
+	VSUBPD      Y11, Y5, Y11
+	VFMSUB231PD Y7, Y4, Y11
+	VADDPD      Y15, Y11, Y11
+	VPADDQ      Y14, Y11, Y11
+	VMOVAPD     Y12, Y14
+	VFMADD231PD Y8, Y6, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y8, Y6, Y15
+	VPADDQ      Y5, Y14, Y5
+	VPADDQ      Y11, Y15, Y11
+	VMOVAPD     Y12, Y14
+	VFMADD231PD Y3, Y2, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y3, Y2, Y15
+	VMOVDQU     Y11, 64(CX)
+	VMOVAPD     Y14, Y11
+	VFMADD231PD Y7, Y1, Y11
+	VSUBPD      Y14, Y11, Y14
+	VFMSUB231PD Y7, Y1, Y14
+	VADDPD      Y15, Y14, Y14
+	VPADDQ      Y5, Y14, Y5
+	VMOVAPD     Y12, Y14
+	VFMADD231PD Y8, Y4, Y14
+	VSUBPD      Y13, Y14, Y15
+	VFMSUB231PD Y8, Y4, Y15
+	VMOVDQU     Y10, 96(CX)
+	VMOVAPD     Y14, Y10
+	VFMADD231PD Y9, Y6, Y10
+	VSUBPD      Y14, Y10, Y14
+	VFMSUB231PD Y9, Y6, Y14
+	VADDPD      Y15, Y14, Y14
+	VPADDQ      Y11, Y10, Y10
+	VPADDQ      Y5, Y14, Y5
+	VMOVAPD     Y12, Y11
+	VFMADD231PD Y3, Y0, Y11
+	VSUBPD      Y13, Y11, Y14
+	VFMSUB231PD Y3, Y0, Y14
+	VMOVAPD     Y11, Y3
+	VFMADD231PD Y7, Y2, Y3
+	VSUBPD      Y11, Y3, Y11
+	VFMSUB231PD Y7, Y2, Y11
+	VADDPD      Y14, Y11, Y11
+	VPADDQ      Y10, Y11, Y10
+	VMOVAPD     Y12, Y11
+	VFMADD231PD Y8, Y1, Y11
+	VSUBPD      Y13, Y11, Y14
+	VFMSUB231PD Y8, Y1, Y14
+	VMOVAPD     Y11, Y15
+	VFMADD231PD Y9, Y4, Y15
+	VSUBPD      Y11, Y15, Y11
+	VFMSUB231PD Y9, Y4, Y11
+	VADDPD      Y14, Y11, Y11
+	VPADDQ      Y3, Y15, Y3
+	VPADDQ      Y10, Y11, Y10
+	VMOVAPD     Y12, Y11
+	VMOVDQU     96(CX), Y14
+	VFMADD231PD Y14, Y6, Y11
+	VSUBPD      Y13, Y11, Y15
+	VFMSUB231PD Y14, Y6, Y15
+	VPADDQ      Y3, Y11, Y3
+	VPADDQ      Y10, Y15, Y6
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y7, Y0, Y10
+	VSUBPD      Y13, Y10, Y11
+	VFMSUB231PD Y7, Y0, Y11
+	VMOVAPD     Y10, Y7
+	VFMADD231PD Y8, Y2, Y7
+	VSUBPD      Y10, Y7, Y10
+	VFMSUB231PD Y8, Y2, Y10
+	VADDPD      Y11, Y10, Y10
+	VPADDQ      Y3, Y10, Y3
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y9, Y1, Y10
+	VSUBPD      Y13, Y10, Y11
+	VFMSUB231PD Y9, Y1, Y11
+	VMOVAPD     Y10, Y15
+	VFMADD231PD Y14, Y4, Y15
+	VSUBPD      Y10, Y15, Y10
+	VFMSUB231PD Y14, Y4, Y10
+	VADDPD      Y11, Y10, Y10
+	VPADDQ      Y7, Y15, Y4
+	VPADDQ      Y3, Y10, Y3
+	VPADDQ      (CX), Y3, Y7
+	VPADDQ      Y3, Y3, Y10
+	VPADDQ      Y7, Y10, Y7
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y7, Y3, Y3
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y8, Y0, Y7
+	VSUBPD      Y13, Y7, Y10
+	VFMSUB231PD Y8, Y0, Y10
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y9, Y2, Y8
+	VSUBPD      Y7, Y8, Y7
+	VFMSUB231PD Y9, Y2, Y7
+	VADDPD      Y10, Y7, Y7
+	VPADDQ      Y4, Y7, Y4
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y14, Y1, Y7
+	VSUBPD      Y13, Y7, Y10
+	VFMSUB231PD Y14, Y1, Y10
+	VPADDQ      Y8, Y7, Y1
+	VPADDQ      Y4, Y10, Y4
+	VPADDQ      32(CX), Y4, Y7
+	VPADDQ      Y4, Y4, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VMOVAPD     Y12, Y7
+	VFMADD231PD Y9, Y0, Y7
+	VSUBPD      Y13, Y7, Y8
+	VFMSUB231PD Y9, Y0, Y8
+	VMOVAPD     Y7, Y9
+	VFMADD231PD Y14, Y2, Y9
+	VSUBPD      Y7, Y9, Y7
+	VFMSUB231PD Y14, Y2, Y7
+	VADDPD      Y8, Y7, Y7
+	VPADDQ      Y1, Y7, Y1
+	VPADDQ      64(CX), Y1, Y2
+	VPADDQ      Y1, Y1, Y7
+	VPADDQ      Y2, Y7, Y2
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	VMOVAPD     Y12, Y2
+	VFMADD231PD Y14, Y0, Y2
+	VSUBPD      Y13, Y2, Y7
+	VFMSUB231PD Y14, Y0, Y7
+	VPADDQ      Y9, Y7, Y0
+	VPADDQ      Y5, Y0, Y5
+	VPADDQ      Y0, Y0, Y7
+	VPADDQ      Y5, Y7, Y5
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y5, Y0, Y0
+	VPADDQ      Y6, Y2, Y5
+	VPADDQ      Y2, Y2, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y5, Y2, Y2
+	VPADDQ      constant1747ffffffffff55<>+0(SB), Y3, Y3
+	VPADDQ      constanta27ffffffffffc1<>+0(SB), Y4, Y4
+	VPADDQ      constantc3afffffffffffcf<>+0(SB), Y1, Y1
+	VPADDQ      constantb68fffffffffffdc<>+0(SB), Y0, Y0
+	VPADDQ      constant7017ffffffffffea<>+0(SB), Y2, Y2
+	VPERMQ      $0x00, Y3, Y5
+	VPERMQ      $0x00, Y4, Y6
+	VPERMQ      $0x00, Y1, Y7
+	VPERMQ      $0x00, Y0, Y8
+	VPERMQ      $0x00, Y2, Y9
+	VPERMQ      $0xe5, Y3, Y3
+	VPERMQ      $0xe5, Y4, Y4
+	VPERMQ      $0xe5, Y1, Y1
+	VPERMQ      $0xe5, Y0, Y0
+	VPERMQ      $0xe5, Y2, Y2
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y5, Y10
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y6, Y11
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y7, Y12
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y8, Y13
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y9, Y14
+	VPADDQ      Y3, Y10, Y3
+	VPADDQ      Y4, Y11, Y4
+	VPADDQ      Y1, Y12, Y1
+	VPADDQ      Y0, Y13, Y0
+	VPADDQ      Y2, Y14, Y2
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y5, Y5
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y6, Y6
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y7, Y7
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y8, Y8
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y9, Y9
+	VPSUBQ      Y5, Y3, Y3
+	VPSUBQ      Y6, Y4, Y4
+	VPSUBQ      Y7, Y1, Y1
+	VPSUBQ      Y8, Y0, Y0
+	VPSUBQ      Y9, Y2, Y2
+	VPADDQ      constant3fffffffffff680<>+0(SB), Y3, Y3
+	VMOVDQU     constant3ffffffffffff80<>+0(SB), Y5
+	VPADDQ      Y5, Y4, Y4
+	VPADDQ      Y5, Y1, Y1
+	VPADDQ      Y5, Y0, Y0
+	VPADDQ      Y5, Y2, Y2
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y3, Y6
+	VPSRLQ      $0x33, Y2, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPAND       Y4, Y5, Y7
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y7, Y3, Y3
+	VPAND       Y1, Y5, Y7
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VPAND       Y0, Y5, Y7
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y7, Y1, Y1
+	VPAND       Y2, Y5, Y2
+	VPSRLQ      $0x33, Y0, Y0
+	VPADDQ      Y2, Y0, Y0
+	VMOVDQU     Y6, (AX)
+	VMOVDQU     Y3, 64(AX)
+	VMOVDQU     Y4, 128(AX)
+	VMOVDQU     Y1, 192(AX)
+	VMOVDQU     Y0, 256(AX)
 	VZEROUPPER
 	RET
 
-DATA constant3ffffed000000000<>+0(SB)/8, $0x3ffffed000000000
-DATA constant3ffffed000000000<>+8(SB)/8, $0x3ffffed000000000
-DATA constant3ffffed000000000<>+16(SB)/8, $0x3ffffed000000000
-DATA constant3ffffed000000000<>+24(SB)/8, $0x3ffffed000000000
-GLOBL constant3ffffed000000000<>(SB), RODATA|NOPTR, $32
+DATA lanes0_0_2_1<>+0(SB)/8, $0x0000000000000000
+DATA lanes0_0_2_1<>+8(SB)/8, $0x0000000000000000
+DATA lanes0_0_2_1<>+16(SB)/8, $0x0000000000000002
+DATA lanes0_0_2_1<>+24(SB)/8, $0x0000000000000001
+GLOBL lanes0_0_2_1<>(SB), RODATA|NOPTR, $32
 
-DATA constant1ffffff000000000<>+0(SB)/8, $0x1ffffff000000000
-DATA constant1ffffff000000000<>+8(SB)/8, $0x1ffffff000000000
-DATA constant1ffffff000000000<>+16(SB)/8, $0x1ffffff000000000
-DATA constant1ffffff000000000<>+24(SB)/8, $0x1ffffff000000000
-GLOBL constant1ffffff000000000<>(SB), RODATA|NOPTR, $32
+DATA lanes0_ffffffffffffffff_0_0<>+0(SB)/8, $0x0000000000000000
+DATA lanes0_ffffffffffffffff_0_0<>+8(SB)/8, $0xffffffffffffffff
+DATA lanes0_ffffffffffffffff_0_0<>+16(SB)/8, $0x0000000000000000
+DATA lanes0_ffffffffffffffff_0_0<>+24(SB)/8, $0x0000000000000000
+GLOBL lanes0_ffffffffffffffff_0_0<>(SB), RODATA|NOPTR, $32
 
-DATA constant3ffffff000000000<>+0(SB)/8, $0x3ffffff000000000
-DATA constant3ffffff000000000<>+8(SB)/8, $0x3ffffff000000000
-DATA constant3ffffff000000000<>+16(SB)/8, $0x3ffffff000000000
-DATA constant3ffffff000000000<>+24(SB)/8, $0x3ffffff000000000
-GLOBL constant3ffffff000000000<>(SB), RODATA|NOPTR, $32
+DATA lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB)/8, $0xffffffffffffffff
+DATA lanesffffffffffffffff_0_ffffffffffffffff_0<>+8(SB)/8, $0x0000000000000000
+DATA lanesffffffffffffffff_0_ffffffffffffffff_0<>+16(SB)/8, $0xffffffffffffffff
+DATA lanesffffffffffffffff_0_ffffffffffffffff_0<>+24(SB)/8, $0x0000000000000000
+GLOBL lanesffffffffffffffff_0_ffffffffffffffff_0<>(SB), RODATA|NOPTR, $32
+
+DATA constant2003ffffffffb400<>+0(SB)/8, $0x2003ffffffffb400
+DATA constant2003ffffffffb400<>+8(SB)/8, $0x2003ffffffffb400
+DATA constant2003ffffffffb400<>+16(SB)/8, $0x2003ffffffffb400
+DATA constant2003ffffffffb400<>+24(SB)/8, $0x2003ffffffffb400
+GLOBL constant2003ffffffffb400<>(SB), RODATA|NOPTR, $32
+
+DATA constant2003fffffffffc00<>+0(SB)/8, $0x2003fffffffffc00
+DATA constant2003fffffffffc00<>+8(SB)/8, $0x2003fffffffffc00
+DATA constant2003fffffffffc00<>+16(SB)/8, $0x2003fffffffffc00
+DATA constant2003fffffffffc00<>+24(SB)/8, $0x2003fffffffffc00
+GLOBL constant2003fffffffffc00<>(SB), RODATA|NOPTR, $32
+
+DATA lanesffffffffffffffff_0_0_0<>+0(SB)/8, $0xffffffffffffffff
+DATA lanesffffffffffffffff_0_0_0<>+8(SB)/8, $0x0000000000000000
+DATA lanesffffffffffffffff_0_0_0<>+16(SB)/8, $0x0000000000000000
+DATA lanesffffffffffffffff_0_0_0<>+24(SB)/8, $0x0000000000000000
+GLOBL lanesffffffffffffffff_0_0_0<>(SB), RODATA|NOPTR, $32
+
+DATA constantaa47fffffffffee3<>+0(SB)/8, $0xaa47fffffffffee3
+DATA constantaa47fffffffffee3<>+8(SB)/8, $0xaa47fffffffffee3
+DATA constantaa47fffffffffee3<>+16(SB)/8, $0xaa47fffffffffee3
+DATA constantaa47fffffffffee3<>+24(SB)/8, $0xaa47fffffffffee3
+GLOBL constantaa47fffffffffee3<>(SB), RODATA|NOPTR, $32
+
+DATA constant56f7ffffffffffa9<>+0(SB)/8, $0x56f7ffffffffffa9
+DATA constant56f7ffffffffffa9<>+8(SB)/8, $0x56f7ffffffffffa9
+DATA constant56f7ffffffffffa9<>+16(SB)/8, $0x56f7ffffffffffa9
+DATA constant56f7ffffffffffa9<>+24(SB)/8, $0x56f7ffffffffffa9
+GLOBL constant56f7ffffffffffa9<>(SB), RODATA|NOPTR, $32
+
+DATA constant3a7ffffffffffbb<>+0(SB)/8, $0x03a7ffffffffffbb
+DATA constant3a7ffffffffffbb<>+8(SB)/8, $0x03a7ffffffffffbb
+DATA constant3a7ffffffffffbb<>+16(SB)/8, $0x03a7ffffffffffbb
+DATA constant3a7ffffffffffbb<>+24(SB)/8, $0x03a7ffffffffffbb
+GLOBL constant3a7ffffffffffbb<>(SB), RODATA|NOPTR, $32
+
+DATA constantb057ffffffffffcd<>+0(SB)/8, $0xb057ffffffffffcd
+DATA constantb057ffffffffffcd<>+8(SB)/8, $0xb057ffffffffffcd
+DATA constantb057ffffffffffcd<>+16(SB)/8, $0xb057ffffffffffcd
+DATA constantb057ffffffffffcd<>+24(SB)/8, $0xb057ffffffffffcd
+GLOBL constantb057ffffffffffcd<>(SB), RODATA|NOPTR, $32
+
+DATA constant5d07ffffffffffdf<>+0(SB)/8, $0x5d07ffffffffffdf
+DATA constant5d07ffffffffffdf<>+8(SB)/8, $0x5d07ffffffffffdf
+DATA constant5d07ffffffffffdf<>+16(SB)/8, $0x5d07ffffffffffdf
+DATA constant5d07ffffffffffdf<>+24(SB)/8, $0x5d07ffffffffffdf
+GLOBL constant5d07ffffffffffdf<>(SB), RODATA|NOPTR, $32
+
+DATA lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB)/8, $0x0000000000000000
+DATA lanes0_ffffffffffffffff_0_ffffffffffffffff<>+8(SB)/8, $0xffffffffffffffff
+DATA lanes0_ffffffffffffffff_0_ffffffffffffffff<>+16(SB)/8, $0x0000000000000000
+DATA lanes0_ffffffffffffffff_0_ffffffffffffffff<>+24(SB)/8, $0xffffffffffffffff
+GLOBL lanes0_ffffffffffffffff_0_ffffffffffffffff<>(SB), RODATA|NOPTR, $32
 
 // func loadBucketRowAVX2(out *uint64, row *uint64)
 // Requires: AVX, AVX2
@@ -7826,8 +4822,8 @@ TEXT ·loadBucketRowAVX2(SB), $0-16
 	RET
 
 // func accumulateTermsAVX2(buckets *uint64, window *uint64, points *uint64, digits *uint16, first int, end int)
-// Requires: AVX, AVX2, BMI, MMX+
-TEXT ·accumulateTermsAVX2(SB), $4928-48
+// Requires: AVX, AVX2, BMI, FMA3, MMX+
+TEXT ·accumulateTermsAVX2(SB), $3424-48
 	LEAQ 2687(SP), AX
 	ANDQ $-64, AX
 	MOVQ AX, R11
@@ -7952,2197 +4948,1626 @@ loop:
 	VPBROADCASTQ   (SI), Y1
 	VPBROADCASTQ   640(SI), Y2
 	VBLENDVPD      Y0, Y2, Y1, Y1
-	VPAND          constant3ffffff<>+0(SB), Y1, Y2
-	VPSRLQ         $0x1a, Y1, Y1
-	VPBROADCASTQ   128(SI), Y3
-	VPBROADCASTQ   768(SI), Y4
-	VBLENDVPD      Y0, Y4, Y3, Y3
-	VPAND          constant3ffffff<>+0(SB), Y3, Y4
-	VPSRLQ         $0x1a, Y3, Y3
-	VPBROADCASTQ   256(SI), Y5
-	VPBROADCASTQ   896(SI), Y6
-	VBLENDVPD      Y0, Y6, Y5, Y5
-	VPAND          constant3ffffff<>+0(SB), Y5, Y6
-	VPSRLQ         $0x1a, Y5, Y5
-	VPBROADCASTQ   384(SI), Y7
-	VPBROADCASTQ   1024(SI), Y8
-	VBLENDVPD      Y0, Y8, Y7, Y7
-	VPAND          constant3ffffff<>+0(SB), Y7, Y8
-	VPSRLQ         $0x1a, Y7, Y7
-	VPBROADCASTQ   512(SI), Y9
-	VPBROADCASTQ   1152(SI), Y10
-	VBLENDVPD      Y0, Y10, Y9, Y9
-	VMOVDQU        constant3ffffff<>+0(SB), Y10
-	VPAND          Y10, Y9, Y11
-	VPSRLQ         $0x1a, Y9, Y9
-	VMOVDQU        1280(AX), Y12
-	VPAND          Y12, Y10, Y13
-	VPSRLQ         $0x1a, Y12, Y12
-	VPMULUDQ       Y2, Y13, Y14
-	VPMULUDQ       Y4, Y13, Y15
-	VMOVDQU        Y0, (R11)
-	VPMULUDQ       Y6, Y13, Y0
-	VMOVDQU        Y9, 32(R11)
-	VPMULUDQ       Y8, Y13, Y9
-	VMOVDQU        Y13, 64(R11)
-	VPMULUDQ       Y11, Y13, Y13
-	VMOVDQU        Y7, 96(R11)
-	VMOVDQU        1344(AX), Y7
-	VMOVDQU        Y5, 128(R11)
-	VPAND          Y7, Y10, Y5
-	VPSRLQ         $0x1a, Y7, Y7
-	VMOVDQU        Y7, 160(R11)
-	VPMULUDQ       Y2, Y5, Y7
-	VPADDQ         Y15, Y7, Y7
-	VPMULUDQ       Y4, Y5, Y15
-	VPADDQ         Y0, Y15, Y0
-	VPMULUDQ       Y6, Y5, Y15
-	VPADDQ         Y9, Y15, Y9
-	VPMULUDQ       Y8, Y5, Y15
-	VPADDQ         Y13, Y15, Y13
-	VPMULUDQ       constant13<>+0(SB), Y5, Y15
-	VPMULUDQ       Y11, Y15, Y15
-	VPADDQ         Y14, Y15, Y14
-	VMOVDQU        1408(AX), Y15
-	VMOVDQU        Y5, 192(R11)
-	VPAND          Y15, Y10, Y5
-	VPSRLQ         $0x1a, Y15, Y15
-	VMOVDQU        Y15, 224(R11)
-	VPMULUDQ       Y2, Y5, Y15
-	VPADDQ         Y0, Y15, Y0
-	VPMULUDQ       Y4, Y5, Y15
-	VPADDQ         Y9, Y15, Y9
-	VPMULUDQ       Y6, Y5, Y15
-	VPADDQ         Y13, Y15, Y13
-	VPMULUDQ       constant13<>+0(SB), Y5, Y15
-	VMOVDQU        Y5, 256(R11)
-	VPMULUDQ       Y8, Y15, Y5
-	VPADDQ         Y14, Y5, Y5
-	VPMULUDQ       Y11, Y15, Y14
-	VPADDQ         Y7, Y14, Y7
-	VMOVDQU        1472(AX), Y14
-	VPAND          Y14, Y10, Y15
-	VPSRLQ         $0x1a, Y14, Y14
-	VMOVDQU        Y14, 288(R11)
-	VPMULUDQ       Y2, Y15, Y14
-	VPADDQ         Y9, Y14, Y9
-	VPMULUDQ       Y4, Y15, Y14
-	VPADDQ         Y13, Y14, Y13
-	VPMULUDQ       constant13<>+0(SB), Y15, Y14
-	VMOVDQU        Y15, 320(R11)
-	VPMULUDQ       Y6, Y14, Y15
-	VPADDQ         Y5, Y15, Y5
-	VPMULUDQ       Y8, Y14, Y15
-	VPADDQ         Y7, Y15, Y7
-	VPMULUDQ       Y11, Y14, Y14
-	VPADDQ         Y0, Y14, Y0
-	VMOVDQU        1536(AX), Y14
-	VPAND          Y14, Y10, Y15
-	VPSRLQ         $0x1a, Y14, Y14
-	VPMULUDQ       Y2, Y15, Y10
-	VPADDQ         Y13, Y10, Y10
-	VPMULUDQ       constant13<>+0(SB), Y15, Y13
-	VMOVDQU        Y10, 352(R11)
-	VPMULUDQ       Y4, Y13, Y10
-	VPADDQ         Y5, Y10, Y5
-	VPMULUDQ       Y6, Y13, Y10
-	VPADDQ         Y7, Y10, Y7
-	VPMULUDQ       Y8, Y13, Y10
-	VPADDQ         Y0, Y10, Y0
-	VPMULUDQ       Y11, Y13, Y10
-	VPADDQ         Y9, Y10, Y9
-	VPMULUDQ       Y1, Y12, Y10
-	VPMULUDQ       Y3, Y12, Y13
-	VMOVDQU        Y9, 384(R11)
-	VPMULUDQ       128(R11), Y12, Y9
-	VMOVDQU        Y0, 416(R11)
-	VPMULUDQ       96(R11), Y12, Y0
-	VMOVDQU        Y7, 448(R11)
-	VPMULUDQ       32(R11), Y12, Y7
-	VMOVDQU        Y5, 480(R11)
-	VMOVDQU        160(R11), Y5
-	VMOVDQU        Y15, 512(R11)
-	VPMULUDQ       Y5, Y1, Y15
-	VPADDQ         Y13, Y15, Y13
-	VPMULUDQ       Y3, Y5, Y15
-	VPADDQ         Y9, Y15, Y9
-	VPMULUDQ       128(R11), Y5, Y15
-	VPADDQ         Y0, Y15, Y0
-	VPMULUDQ       96(R11), Y5, Y15
-	VPADDQ         Y7, Y15, Y7
-	VPMULUDQ       constant13<>+0(SB), Y5, Y15
-	VPMULUDQ       32(R11), Y15, Y15
-	VPADDQ         Y10, Y15, Y10
-	VMOVDQU        224(R11), Y15
-	VPMULUDQ       Y15, Y1, Y5
-	VPADDQ         Y9, Y5, Y5
-	VPMULUDQ       Y3, Y15, Y9
-	VPADDQ         Y0, Y9, Y0
-	VPMULUDQ       128(R11), Y15, Y9
-	VPADDQ         Y7, Y9, Y7
-	VPMULUDQ       constant13<>+0(SB), Y15, Y9
-	VPMULUDQ       96(R11), Y9, Y15
-	VPADDQ         Y10, Y15, Y10
-	VPMULUDQ       32(R11), Y9, Y9
-	VPADDQ         Y13, Y9, Y9
-	VMOVDQU        288(R11), Y13
-	VPMULUDQ       Y13, Y1, Y15
-	VPADDQ         Y0, Y15, Y0
-	VPMULUDQ       Y3, Y13, Y15
-	VPADDQ         Y7, Y15, Y7
-	VPMULUDQ       constant13<>+0(SB), Y13, Y15
-	VPMULUDQ       128(R11), Y15, Y13
-	VPADDQ         Y10, Y13, Y10
-	VPMULUDQ       96(R11), Y15, Y13
-	VPADDQ         Y9, Y13, Y9
-	VPMULUDQ       32(R11), Y15, Y13
-	VPADDQ         Y5, Y13, Y5
-	VPMULUDQ       Y1, Y14, Y13
-	VPADDQ         Y7, Y13, Y7
-	VPMULUDQ       constant13<>+0(SB), Y14, Y13
-	VPMULUDQ       Y3, Y13, Y15
-	VPADDQ         Y10, Y15, Y10
-	VPMULUDQ       128(R11), Y13, Y15
-	VPADDQ         Y9, Y15, Y9
-	VPMULUDQ       96(R11), Y13, Y15
-	VPADDQ         Y5, Y15, Y5
-	VPMULUDQ       32(R11), Y13, Y13
-	VPADDQ         Y0, Y13, Y0
+	VMOVDQU        constant4330000000000000<>+0(SB), Y2
 	VPADDQ         Y2, Y1, Y1
-	VPADDQ         Y4, Y3, Y2
-	VPADDQ         128(R11), Y6, Y3
-	VPADDQ         96(R11), Y8, Y4
-	VPADDQ         32(R11), Y11, Y6
-	VPADDQ         64(R11), Y12, Y8
-	VPMULUDQ       Y1, Y8, Y11
-	VPMULUDQ       Y2, Y8, Y12
-	VPMULUDQ       Y3, Y8, Y13
-	VPMULUDQ       Y4, Y8, Y15
-	VPMULUDQ       Y6, Y8, Y8
-	VMOVDQU        Y0, 32(R11)
-	VMOVDQU        160(R11), Y0
-	VPADDQ         192(R11), Y0, Y0
-	VMOVDQU        Y5, 64(R11)
-	VPMULUDQ       Y1, Y0, Y5
-	VPADDQ         Y12, Y5, Y5
-	VPMULUDQ       Y2, Y0, Y12
-	VPADDQ         Y13, Y12, Y12
-	VPMULUDQ       Y3, Y0, Y13
-	VPADDQ         Y15, Y13, Y13
-	VPMULUDQ       Y4, Y0, Y15
-	VPADDQ         Y8, Y15, Y8
-	VPMULUDQ       constant13<>+0(SB), Y0, Y0
-	VPMULUDQ       Y6, Y0, Y0
-	VPADDQ         Y11, Y0, Y0
-	VMOVDQU        224(R11), Y11
-	VPADDQ         256(R11), Y11, Y11
-	VPMULUDQ       Y1, Y11, Y15
-	VPADDQ         Y12, Y15, Y12
-	VPMULUDQ       Y2, Y11, Y15
-	VPADDQ         Y13, Y15, Y13
-	VPMULUDQ       Y3, Y11, Y15
-	VPADDQ         Y8, Y15, Y8
-	VPMULUDQ       constant13<>+0(SB), Y11, Y11
-	VPMULUDQ       Y4, Y11, Y15
-	VPADDQ         Y0, Y15, Y0
-	VPMULUDQ       Y6, Y11, Y11
-	VPADDQ         Y5, Y11, Y5
-	VMOVDQU        288(R11), Y11
-	VPADDQ         320(R11), Y11, Y11
-	VPMULUDQ       Y1, Y11, Y15
-	VPADDQ         Y13, Y15, Y13
-	VPMULUDQ       Y2, Y11, Y15
-	VPADDQ         Y8, Y15, Y8
-	VPMULUDQ       constant13<>+0(SB), Y11, Y11
-	VPMULUDQ       Y3, Y11, Y15
-	VPADDQ         Y0, Y15, Y0
-	VPMULUDQ       Y4, Y11, Y15
-	VPADDQ         Y5, Y15, Y5
-	VPMULUDQ       Y6, Y11, Y11
-	VPADDQ         Y12, Y11, Y11
-	VPADDQ         512(R11), Y14, Y12
-	VPMULUDQ       Y1, Y12, Y1
-	VPADDQ         Y8, Y1, Y1
-	VPMULUDQ       constant13<>+0(SB), Y12, Y8
-	VPMULUDQ       Y2, Y8, Y2
-	VPADDQ         Y0, Y2, Y0
-	VPMULUDQ       Y3, Y8, Y2
-	VPADDQ         Y5, Y2, Y2
-	VPMULUDQ       Y4, Y8, Y3
-	VPADDQ         Y11, Y3, Y3
-	VPMULUDQ       Y6, Y8, Y4
+	VSUBPD         Y2, Y1, Y1
+	VMOVDQU        1280(AX), Y3
+	VPADDQ         Y2, Y3, Y3
+	VSUBPD         Y2, Y3, Y3
+	VMOVAPD        constant4660000000000000<>+0(SB), Y4
+	VFMADD231PD    Y1, Y3, Y4
+	VSUBPD         constant4660000000000003<>+0(SB), Y4, Y5
+	VFMSUB231PD    Y1, Y3, Y5
+	VMOVDQU        1344(AX), Y6
+	VPADDQ         Y2, Y6, Y6
+	VSUBPD         Y2, Y6, Y6
+	VPBROADCASTQ   128(SI), Y7
+	VPBROADCASTQ   768(SI), Y8
+	VBLENDVPD      Y0, Y8, Y7, Y7
+	VPADDQ         Y2, Y7, Y7
+	VSUBPD         Y2, Y7, Y7
+	VMOVDQU        constant4660000000000000<>+0(SB), Y8
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y1, Y6, Y9
+	VMOVDQU        constant4660000000000003<>+0(SB), Y10
+	VSUBPD         Y10, Y9, Y11
+	VFMSUB231PD    Y1, Y6, Y11
+	VPADDQ         Y4, Y11, Y4
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y7, Y3, Y11
+	VSUBPD         Y10, Y11, Y12
+	VFMSUB231PD    Y7, Y3, Y12
+	VPADDQ         Y9, Y11, Y9
+	VPADDQ         Y4, Y12, Y4
+	VMOVDQU        1408(AX), Y11
+	VPADDQ         Y2, Y11, Y11
+	VSUBPD         Y2, Y11, Y11
+	VPBROADCASTQ   256(SI), Y12
+	VPBROADCASTQ   896(SI), Y13
+	VBLENDVPD      Y0, Y13, Y12, Y12
+	VPADDQ         Y2, Y12, Y12
+	VSUBPD         Y2, Y12, Y12
+	VMOVAPD        Y8, Y13
+	VFMADD231PD    Y1, Y11, Y13
+	VSUBPD         Y10, Y13, Y14
+	VFMSUB231PD    Y1, Y11, Y14
+	VPADDQ         Y9, Y14, Y9
+	VMOVAPD        Y8, Y14
+	VFMADD231PD    Y7, Y6, Y14
+	VSUBPD         Y10, Y14, Y15
+	VFMSUB231PD    Y7, Y6, Y15
+	VPADDQ         Y13, Y14, Y13
+	VPADDQ         Y9, Y15, Y9
+	VMOVAPD        Y8, Y14
+	VFMADD231PD    Y12, Y3, Y14
+	VSUBPD         Y10, Y14, Y15
+	VFMSUB231PD    Y12, Y3, Y15
+	VPADDQ         Y13, Y14, Y13
+	VPADDQ         Y9, Y15, Y9
+	VMOVDQU        1472(AX), Y14
+	VPADDQ         Y2, Y14, Y14
+	VSUBPD         Y2, Y14, Y14
+	VPBROADCASTQ   384(SI), Y15
+	VMOVDQU        Y9, (R11)
+	VPBROADCASTQ   1024(SI), Y9
+	VBLENDVPD      Y0, Y9, Y15, Y9
+	VPADDQ         Y2, Y9, Y9
+	VSUBPD         Y2, Y9, Y9
+	VMOVAPD        Y8, Y15
+	VFMADD231PD    Y1, Y14, Y15
+	VMOVDQU        Y4, 32(R11)
+	VSUBPD         Y10, Y15, Y4
+	VFMSUB231PD    Y1, Y14, Y4
 	VPADDQ         Y13, Y4, Y4
-	VPADDQ         Y7, Y7, Y5
-	VPADDQ         480(R11), Y5, Y6
-	VPADDQ         Y5, Y5, Y8
-	VPADDQ         Y6, Y8, Y6
+	VMOVAPD        Y8, Y13
+	VFMADD231PD    Y7, Y11, Y13
+	VMOVDQU        Y5, 64(R11)
+	VSUBPD         Y10, Y13, Y5
+	VFMSUB231PD    Y7, Y11, Y5
+	VPADDQ         Y15, Y13, Y13
+	VPADDQ         Y4, Y5, Y4
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y12, Y6, Y5
+	VSUBPD         Y10, Y5, Y15
+	VFMSUB231PD    Y12, Y6, Y15
+	VPADDQ         Y13, Y5, Y5
+	VPADDQ         Y4, Y15, Y4
+	VMOVAPD        Y8, Y13
+	VFMADD231PD    Y9, Y3, Y13
+	VSUBPD         Y10, Y13, Y15
+	VFMSUB231PD    Y9, Y3, Y15
+	VPADDQ         Y5, Y13, Y5
+	VPADDQ         Y4, Y15, Y4
+	VMOVDQU        1536(AX), Y13
+	VPADDQ         Y2, Y13, Y13
+	VSUBPD         Y2, Y13, Y13
+	VPBROADCASTQ   512(SI), Y15
+	VMOVDQU        Y4, 96(R11)
+	VPBROADCASTQ   1152(SI), Y4
+	VBLENDVPD      Y0, Y4, Y15, Y4
+	VPADDQ         Y2, Y4, Y4
+	VSUBPD         Y2, Y4, Y4
+	VMOVAPD        Y8, Y15
+	VFMADD231PD    Y1, Y13, Y15
+	VSUBPD         Y10, Y15, Y2
+	VFMSUB231PD    Y1, Y13, Y2
+	VPADDQ         Y5, Y2, Y1
+	VMOVAPD        Y8, Y2
+	VFMADD231PD    Y7, Y14, Y2
+	VSUBPD         Y10, Y2, Y5
+	VFMSUB231PD    Y7, Y14, Y5
+	VPADDQ         Y15, Y2, Y2
+	VPADDQ         Y1, Y5, Y1
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y12, Y11, Y5
+	VSUBPD         Y10, Y5, Y15
+	VFMSUB231PD    Y12, Y11, Y15
+	VPADDQ         Y2, Y5, Y2
+	VPADDQ         Y1, Y15, Y1
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y9, Y6, Y5
+	VSUBPD         Y10, Y5, Y15
+	VFMSUB231PD    Y9, Y6, Y15
+	VPADDQ         Y2, Y5, Y2
+	VPADDQ         Y1, Y15, Y1
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y4, Y3, Y5
+	VSUBPD         Y10, Y5, Y15
+	VFMSUB231PD    Y4, Y3, Y15
+	VPADDQ         Y2, Y5, Y2
+	VPADDQ         Y1, Y15, Y1
+	VMOVAPD        Y8, Y3
+	VFMADD231PD    Y7, Y13, Y3
+	VSUBPD         Y10, Y3, Y5
+	VFMSUB231PD    Y7, Y13, Y5
+	VPADDQ         Y2, Y5, Y2
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y12, Y14, Y5
+	VSUBPD         Y10, Y5, Y7
+	VFMSUB231PD    Y12, Y14, Y7
+	VPADDQ         Y3, Y5, Y3
+	VPADDQ         Y2, Y7, Y2
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y9, Y11, Y5
+	VSUBPD         Y10, Y5, Y7
+	VFMSUB231PD    Y9, Y11, Y7
+	VPADDQ         Y3, Y5, Y3
+	VPADDQ         Y2, Y7, Y2
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y4, Y6, Y5
+	VSUBPD         Y10, Y5, Y7
+	VFMSUB231PD    Y4, Y6, Y7
+	VPADDQ         Y3, Y5, Y3
+	VPADDQ         Y2, Y7, Y2
+	VPADDQ         64(R11), Y2, Y5
+	VPADDQ         Y2, Y2, Y6
+	VPADDQ         Y5, Y6, Y5
+	VPSLLQ         $0x04, Y2, Y2
+	VPADDQ         Y5, Y2, Y2
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y12, Y13, Y5
+	VSUBPD         Y10, Y5, Y6
+	VFMSUB231PD    Y12, Y13, Y6
+	VPADDQ         Y3, Y6, Y3
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y9, Y14, Y6
+	VSUBPD         Y10, Y6, Y7
+	VFMSUB231PD    Y9, Y14, Y7
+	VPADDQ         Y5, Y6, Y5
+	VPADDQ         Y3, Y7, Y3
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y4, Y11, Y6
+	VSUBPD         Y10, Y6, Y7
+	VFMSUB231PD    Y4, Y11, Y7
+	VPADDQ         Y5, Y6, Y5
+	VPADDQ         Y3, Y7, Y3
+	VPADDQ         32(R11), Y3, Y6
+	VPADDQ         Y3, Y3, Y7
+	VPADDQ         Y6, Y7, Y6
+	VPSLLQ         $0x04, Y3, Y3
+	VPADDQ         Y6, Y3, Y3
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y9, Y13, Y6
+	VSUBPD         Y10, Y6, Y7
+	VFMSUB231PD    Y9, Y13, Y7
+	VPADDQ         Y5, Y7, Y5
+	VMOVAPD        Y8, Y7
+	VFMADD231PD    Y4, Y14, Y7
+	VSUBPD         Y10, Y7, Y9
+	VFMSUB231PD    Y4, Y14, Y9
+	VPADDQ         Y6, Y7, Y6
+	VPADDQ         Y5, Y9, Y5
+	VPADDQ         (R11), Y5, Y7
+	VPADDQ         Y5, Y5, Y9
+	VPADDQ         Y7, Y9, Y7
+	VPSLLQ         $0x04, Y5, Y5
+	VPADDQ         Y7, Y5, Y5
+	VMOVAPD        Y8, Y7
+	VFMADD231PD    Y4, Y13, Y7
+	VSUBPD         Y10, Y7, Y9
+	VFMSUB231PD    Y4, Y13, Y9
+	VPADDQ         Y6, Y9, Y4
+	VPADDQ         96(R11), Y4, Y6
+	VPADDQ         Y4, Y4, Y9
+	VPADDQ         Y6, Y9, Y6
+	VPSLLQ         $0x04, Y4, Y4
+	VPADDQ         Y6, Y4, Y4
+	VPADDQ         Y1, Y7, Y1
+	VPADDQ         Y7, Y7, Y6
+	VPADDQ         Y1, Y6, Y1
+	VPSLLQ         $0x04, Y7, Y6
+	VPADDQ         Y1, Y6, Y1
+	VPBROADCASTQ   640(SI), Y6
+	VPBROADCASTQ   (SI), Y7
+	VBLENDVPD      Y0, Y7, Y6, Y6
+	VMOVDQU        constant4330000000000000<>+0(SB), Y7
+	VPADDQ         Y7, Y6, Y6
+	VSUBPD         Y7, Y6, Y6
+	VMOVDQU        1600(AX), Y9
+	VPADDQ         Y7, Y9, Y9
+	VSUBPD         Y7, Y9, Y9
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y6, Y9, Y11
+	VSUBPD         Y10, Y11, Y12
+	VFMSUB231PD    Y6, Y9, Y12
+	VMOVDQU        1664(AX), Y13
+	VPADDQ         Y7, Y13, Y13
+	VSUBPD         Y7, Y13, Y13
+	VPBROADCASTQ   768(SI), Y14
+	VPBROADCASTQ   128(SI), Y15
+	VBLENDVPD      Y0, Y15, Y14, Y14
+	VPADDQ         Y7, Y14, Y14
+	VSUBPD         Y7, Y14, Y14
+	VMOVAPD        Y8, Y15
+	VFMADD231PD    Y6, Y13, Y15
+	VMOVDQU        Y1, (R11)
+	VSUBPD         Y10, Y15, Y1
+	VFMSUB231PD    Y6, Y13, Y1
+	VPADDQ         Y11, Y1, Y1
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y14, Y9, Y11
+	VMOVDQU        Y4, 32(R11)
+	VSUBPD         Y10, Y11, Y4
+	VFMSUB231PD    Y14, Y9, Y4
+	VPADDQ         Y15, Y11, Y11
+	VPADDQ         Y1, Y4, Y1
+	VMOVDQU        1728(AX), Y4
+	VPADDQ         Y7, Y4, Y4
+	VSUBPD         Y7, Y4, Y4
+	VPBROADCASTQ   896(SI), Y15
+	VMOVDQU        Y5, 64(R11)
+	VPBROADCASTQ   256(SI), Y5
+	VBLENDVPD      Y0, Y5, Y15, Y5
+	VPADDQ         Y7, Y5, Y5
+	VSUBPD         Y7, Y5, Y5
+	VMOVAPD        Y8, Y15
+	VFMADD231PD    Y6, Y4, Y15
+	VMOVDQU        Y3, 96(R11)
+	VSUBPD         Y10, Y15, Y3
+	VFMSUB231PD    Y6, Y4, Y3
+	VPADDQ         Y11, Y3, Y3
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y14, Y13, Y11
+	VMOVDQU        Y2, 128(R11)
+	VSUBPD         Y10, Y11, Y2
+	VFMSUB231PD    Y14, Y13, Y2
+	VPADDQ         Y15, Y11, Y11
+	VPADDQ         Y3, Y2, Y2
+	VMOVAPD        Y8, Y3
+	VFMADD231PD    Y5, Y9, Y3
+	VSUBPD         Y10, Y3, Y15
+	VFMSUB231PD    Y5, Y9, Y15
+	VPADDQ         Y11, Y3, Y3
+	VPADDQ         Y2, Y15, Y2
+	VMOVDQU        1792(AX), Y11
+	VPADDQ         Y7, Y11, Y11
+	VSUBPD         Y7, Y11, Y11
+	VPBROADCASTQ   1024(SI), Y15
+	VMOVDQU        Y2, 160(R11)
+	VPBROADCASTQ   384(SI), Y2
+	VBLENDVPD      Y0, Y2, Y15, Y2
+	VPADDQ         Y7, Y2, Y2
+	VSUBPD         Y7, Y2, Y2
+	VMOVAPD        Y8, Y15
+	VFMADD231PD    Y6, Y11, Y15
+	VMOVDQU        Y1, 192(R11)
+	VSUBPD         Y10, Y15, Y1
+	VFMSUB231PD    Y6, Y11, Y1
+	VPADDQ         Y3, Y1, Y1
+	VMOVAPD        Y8, Y3
+	VFMADD231PD    Y14, Y4, Y3
+	VMOVDQU        Y12, 224(R11)
+	VSUBPD         Y10, Y3, Y12
+	VFMSUB231PD    Y14, Y4, Y12
+	VPADDQ         Y15, Y3, Y3
+	VPADDQ         Y1, Y12, Y1
+	VMOVAPD        Y8, Y12
+	VFMADD231PD    Y5, Y13, Y12
+	VSUBPD         Y10, Y12, Y15
+	VFMSUB231PD    Y5, Y13, Y15
+	VPADDQ         Y3, Y12, Y3
+	VPADDQ         Y1, Y15, Y1
+	VMOVAPD        Y8, Y12
+	VFMADD231PD    Y2, Y9, Y12
+	VSUBPD         Y10, Y12, Y15
+	VFMSUB231PD    Y2, Y9, Y15
+	VPADDQ         Y3, Y12, Y3
+	VPADDQ         Y1, Y15, Y1
+	VMOVDQU        1856(AX), Y12
+	VPADDQ         Y7, Y12, Y12
+	VSUBPD         Y7, Y12, Y12
+	VPBROADCASTQ   1152(SI), Y15
+	VMOVDQU        Y1, 256(R11)
+	VPBROADCASTQ   512(SI), Y1
+	VBLENDVPD      Y0, Y1, Y15, Y1
+	VPADDQ         Y7, Y1, Y1
+	VSUBPD         Y7, Y1, Y1
+	VMOVAPD        Y8, Y15
+	VFMADD231PD    Y6, Y12, Y15
+	VMOVDQU        Y0, 288(R11)
+	VSUBPD         Y10, Y15, Y0
+	VFMSUB231PD    Y6, Y12, Y0
+	VPADDQ         Y3, Y0, Y0
+	VMOVAPD        Y8, Y3
+	VFMADD231PD    Y14, Y11, Y3
+	VSUBPD         Y10, Y3, Y6
+	VFMSUB231PD    Y14, Y11, Y6
+	VPADDQ         Y15, Y3, Y3
+	VPADDQ         Y0, Y6, Y0
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y5, Y4, Y6
+	VSUBPD         Y10, Y6, Y15
+	VFMSUB231PD    Y5, Y4, Y15
+	VPADDQ         Y3, Y6, Y3
+	VPADDQ         Y0, Y15, Y0
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y2, Y13, Y6
+	VSUBPD         Y10, Y6, Y15
+	VFMSUB231PD    Y2, Y13, Y15
+	VPADDQ         Y3, Y6, Y3
+	VPADDQ         Y0, Y15, Y0
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y1, Y9, Y6
+	VSUBPD         Y10, Y6, Y15
+	VFMSUB231PD    Y1, Y9, Y15
+	VPADDQ         Y3, Y6, Y3
+	VPADDQ         Y0, Y15, Y0
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y14, Y12, Y6
+	VSUBPD         Y10, Y6, Y9
+	VFMSUB231PD    Y14, Y12, Y9
+	VPADDQ         Y3, Y9, Y3
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y5, Y11, Y9
+	VSUBPD         Y10, Y9, Y14
+	VFMSUB231PD    Y5, Y11, Y14
+	VPADDQ         Y6, Y9, Y6
+	VPADDQ         Y3, Y14, Y3
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y2, Y4, Y9
+	VSUBPD         Y10, Y9, Y14
+	VFMSUB231PD    Y2, Y4, Y14
+	VPADDQ         Y6, Y9, Y6
+	VPADDQ         Y3, Y14, Y3
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y1, Y13, Y9
+	VSUBPD         Y10, Y9, Y14
+	VFMSUB231PD    Y1, Y13, Y14
+	VPADDQ         Y6, Y9, Y6
+	VPADDQ         Y3, Y14, Y3
+	VPADDQ         224(R11), Y3, Y9
+	VPADDQ         Y3, Y3, Y13
+	VPADDQ         Y9, Y13, Y9
+	VPSLLQ         $0x04, Y3, Y3
+	VPADDQ         Y9, Y3, Y3
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y5, Y12, Y9
+	VSUBPD         Y10, Y9, Y13
+	VFMSUB231PD    Y5, Y12, Y13
+	VPADDQ         Y6, Y13, Y5
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y2, Y11, Y6
+	VSUBPD         Y10, Y6, Y13
+	VFMSUB231PD    Y2, Y11, Y13
+	VPADDQ         Y9, Y6, Y6
+	VPADDQ         Y5, Y13, Y5
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y1, Y4, Y9
+	VSUBPD         Y10, Y9, Y13
+	VFMSUB231PD    Y1, Y4, Y13
+	VPADDQ         Y6, Y9, Y4
+	VPADDQ         Y5, Y13, Y5
+	VPADDQ         192(R11), Y5, Y6
+	VPADDQ         Y5, Y5, Y9
+	VPADDQ         Y6, Y9, Y6
 	VPSLLQ         $0x04, Y5, Y5
 	VPADDQ         Y6, Y5, Y5
-	VPADDQ         480(R11), Y10, Y6
-	VPSUBQ         Y6, Y0, Y0
-	VPADDQ         Y10, Y10, Y6
-	VMOVDQU        448(R11), Y8
-	VPADDQ         Y8, Y6, Y6
-	VPADDQ         Y8, Y9, Y8
-	VPSUBQ         Y8, Y2, Y2
-	VPADDQ         Y9, Y9, Y8
-	VMOVDQU        416(R11), Y9
-	VPADDQ         Y9, Y8, Y8
-	VMOVDQU        64(R11), Y10
-	VPADDQ         Y10, Y9, Y9
-	VPSUBQ         Y9, Y3, Y3
-	VPADDQ         Y10, Y10, Y9
-	VMOVDQU        384(R11), Y10
-	VPADDQ         Y10, Y9, Y9
-	VMOVDQU        32(R11), Y11
-	VPADDQ         Y11, Y10, Y10
-	VPSUBQ         Y10, Y4, Y4
-	VPADDQ         Y11, Y11, Y10
-	VMOVDQU        352(R11), Y11
-	VPADDQ         Y11, Y10, Y10
-	VPADDQ         Y11, Y7, Y7
-	VPSUBQ         Y7, Y1, Y1
-	VPBROADCASTQ   640(SI), Y7
-	VPBROADCASTQ   (SI), Y11
-	VMOVDQU        (R11), Y12
-	VBLENDVPD      Y12, Y11, Y7, Y7
-	VPAND          constant3ffffff<>+0(SB), Y7, Y11
-	VPSRLQ         $0x1a, Y7, Y7
-	VPBROADCASTQ   768(SI), Y13
-	VPBROADCASTQ   128(SI), Y14
-	VBLENDVPD      Y12, Y14, Y13, Y13
-	VPAND          constant3ffffff<>+0(SB), Y13, Y14
-	VPSRLQ         $0x1a, Y13, Y13
-	VPBROADCASTQ   896(SI), Y15
-	VMOVDQU        Y1, 32(R11)
-	VPBROADCASTQ   256(SI), Y1
-	VBLENDVPD      Y12, Y1, Y15, Y1
-	VPAND          constant3ffffff<>+0(SB), Y1, Y15
-	VPSRLQ         $0x1a, Y1, Y1
-	VMOVDQU        Y10, 64(R11)
-	VPBROADCASTQ   1024(SI), Y10
-	VMOVDQU        Y4, 96(R11)
-	VPBROADCASTQ   384(SI), Y4
-	VBLENDVPD      Y12, Y4, Y10, Y4
-	VPAND          constant3ffffff<>+0(SB), Y4, Y10
-	VPSRLQ         $0x1a, Y4, Y4
-	VMOVDQU        Y9, 128(R11)
-	VPBROADCASTQ   1152(SI), Y9
-	VMOVDQU        Y3, 160(R11)
-	VPBROADCASTQ   512(SI), Y3
-	VBLENDVPD      Y12, Y3, Y9, Y3
-	VMOVDQU        constant3ffffff<>+0(SB), Y9
-	VPAND          Y9, Y3, Y12
-	VPSRLQ         $0x1a, Y3, Y3
-	VMOVDQU        Y8, 192(R11)
-	VMOVDQU        1600(AX), Y8
-	VMOVDQU        Y2, 224(R11)
-	VPAND          Y8, Y9, Y2
-	VPSRLQ         $0x1a, Y8, Y8
-	VMOVDQU        Y6, 256(R11)
-	VPMULUDQ       Y11, Y2, Y6
-	VMOVDQU        Y0, 288(R11)
-	VPMULUDQ       Y14, Y2, Y0
-	VMOVDQU        Y5, 320(R11)
-	VPMULUDQ       Y15, Y2, Y5
-	VMOVDQU        Y3, 352(R11)
-	VPMULUDQ       Y10, Y2, Y3
-	VMOVDQU        Y2, 384(R11)
-	VPMULUDQ       Y12, Y2, Y2
-	VMOVDQU        Y4, 416(R11)
-	VMOVDQU        1664(AX), Y4
-	VMOVDQU        Y1, 448(R11)
-	VPAND          Y4, Y9, Y1
-	VPSRLQ         $0x1a, Y4, Y4
-	VMOVDQU        Y4, 480(R11)
-	VPMULUDQ       Y11, Y1, Y4
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y2, Y12, Y6
+	VSUBPD         Y10, Y6, Y9
+	VFMSUB231PD    Y2, Y12, Y9
+	VPADDQ         Y4, Y9, Y2
+	VMOVAPD        Y8, Y4
+	VFMADD231PD    Y1, Y11, Y4
+	VSUBPD         Y10, Y4, Y9
+	VFMSUB231PD    Y1, Y11, Y9
+	VPADDQ         Y6, Y4, Y4
+	VPADDQ         Y2, Y9, Y2
+	VPADDQ         160(R11), Y2, Y6
+	VPADDQ         Y2, Y2, Y9
+	VPADDQ         Y6, Y9, Y6
+	VPSLLQ         $0x04, Y2, Y2
+	VPADDQ         Y6, Y2, Y2
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y1, Y12, Y6
+	VSUBPD         Y10, Y6, Y9
+	VFMSUB231PD    Y1, Y12, Y9
+	VPADDQ         Y4, Y9, Y1
+	VPADDQ         256(R11), Y1, Y4
+	VPADDQ         Y1, Y1, Y9
+	VPADDQ         Y4, Y9, Y4
+	VPSLLQ         $0x04, Y1, Y1
+	VPADDQ         Y4, Y1, Y1
+	VPADDQ         Y0, Y6, Y0
+	VPADDQ         Y6, Y6, Y4
 	VPADDQ         Y0, Y4, Y0
-	VPMULUDQ       Y14, Y1, Y4
-	VPADDQ         Y5, Y4, Y4
-	VPMULUDQ       Y15, Y1, Y5
-	VPADDQ         Y3, Y5, Y3
-	VPMULUDQ       Y10, Y1, Y5
-	VPADDQ         Y2, Y5, Y2
-	VPMULUDQ       constant13<>+0(SB), Y1, Y5
-	VPMULUDQ       Y12, Y5, Y5
-	VPADDQ         Y6, Y5, Y5
-	VMOVDQU        1728(AX), Y6
-	VMOVDQU        Y1, 512(R11)
-	VPAND          Y6, Y9, Y1
-	VPSRLQ         $0x1a, Y6, Y6
-	VMOVDQU        Y6, 544(R11)
-	VPMULUDQ       Y11, Y1, Y6
-	VPADDQ         Y4, Y6, Y4
-	VPMULUDQ       Y14, Y1, Y6
-	VPADDQ         Y3, Y6, Y3
-	VPMULUDQ       Y15, Y1, Y6
-	VPADDQ         Y2, Y6, Y2
-	VPMULUDQ       constant13<>+0(SB), Y1, Y6
-	VMOVDQU        Y1, 576(R11)
-	VPMULUDQ       Y10, Y6, Y1
-	VPADDQ         Y5, Y1, Y1
-	VPMULUDQ       Y12, Y6, Y5
-	VPADDQ         Y0, Y5, Y0
-	VMOVDQU        1792(AX), Y5
-	VPAND          Y5, Y9, Y6
-	VPSRLQ         $0x1a, Y5, Y5
-	VMOVDQU        Y5, 608(R11)
-	VPMULUDQ       Y11, Y6, Y5
-	VPADDQ         Y3, Y5, Y3
-	VPMULUDQ       Y14, Y6, Y5
-	VPADDQ         Y2, Y5, Y2
-	VPMULUDQ       constant13<>+0(SB), Y6, Y5
-	VMOVDQU        Y6, 640(R11)
-	VPMULUDQ       Y15, Y5, Y6
-	VPADDQ         Y1, Y6, Y1
-	VPMULUDQ       Y10, Y5, Y6
-	VPADDQ         Y0, Y6, Y0
-	VPMULUDQ       Y12, Y5, Y5
-	VPADDQ         Y4, Y5, Y4
-	VMOVDQU        1856(AX), Y5
-	VPAND          Y5, Y9, Y6
-	VPSRLQ         $0x1a, Y5, Y5
-	VPMULUDQ       Y11, Y6, Y9
-	VPADDQ         Y2, Y9, Y2
-	VPMULUDQ       constant13<>+0(SB), Y6, Y9
-	VMOVDQU        Y2, 672(R11)
-	VPMULUDQ       Y14, Y9, Y2
-	VPADDQ         Y1, Y2, Y1
-	VPMULUDQ       Y15, Y9, Y2
-	VPADDQ         Y0, Y2, Y0
-	VPMULUDQ       Y10, Y9, Y2
-	VPADDQ         Y4, Y2, Y2
-	VPMULUDQ       Y12, Y9, Y4
-	VPADDQ         Y3, Y4, Y3
-	VPMULUDQ       Y7, Y8, Y4
-	VPMULUDQ       Y13, Y8, Y9
-	VMOVDQU        Y3, 704(R11)
-	VPMULUDQ       448(R11), Y8, Y3
-	VMOVDQU        Y2, 736(R11)
-	VPMULUDQ       416(R11), Y8, Y2
-	VMOVDQU        Y0, 768(R11)
-	VPMULUDQ       352(R11), Y8, Y0
-	VMOVDQU        Y1, 800(R11)
-	VMOVDQU        480(R11), Y1
-	VMOVDQU        Y6, 832(R11)
-	VPMULUDQ       Y1, Y7, Y6
-	VPADDQ         Y9, Y6, Y6
-	VPMULUDQ       Y13, Y1, Y9
-	VPADDQ         Y3, Y9, Y3
-	VPMULUDQ       448(R11), Y1, Y9
-	VPADDQ         Y2, Y9, Y2
-	VPMULUDQ       416(R11), Y1, Y9
-	VPADDQ         Y0, Y9, Y0
-	VPMULUDQ       constant13<>+0(SB), Y1, Y9
-	VPMULUDQ       352(R11), Y9, Y9
-	VPADDQ         Y4, Y9, Y4
-	VMOVDQU        544(R11), Y9
-	VPMULUDQ       Y9, Y7, Y1
-	VPADDQ         Y3, Y1, Y1
-	VPMULUDQ       Y13, Y9, Y3
-	VPADDQ         Y2, Y3, Y2
-	VPMULUDQ       448(R11), Y9, Y3
-	VPADDQ         Y0, Y3, Y0
-	VPMULUDQ       constant13<>+0(SB), Y9, Y3
-	VPMULUDQ       416(R11), Y3, Y9
-	VPADDQ         Y4, Y9, Y4
-	VPMULUDQ       352(R11), Y3, Y3
-	VPADDQ         Y6, Y3, Y3
-	VMOVDQU        608(R11), Y6
-	VPMULUDQ       Y6, Y7, Y9
-	VPADDQ         Y2, Y9, Y2
-	VPMULUDQ       Y13, Y6, Y9
-	VPADDQ         Y0, Y9, Y0
-	VPMULUDQ       constant13<>+0(SB), Y6, Y9
-	VPMULUDQ       448(R11), Y9, Y6
-	VPADDQ         Y4, Y6, Y4
-	VPMULUDQ       416(R11), Y9, Y6
-	VPADDQ         Y3, Y6, Y3
-	VPMULUDQ       352(R11), Y9, Y6
-	VPADDQ         Y1, Y6, Y1
-	VPMULUDQ       Y7, Y5, Y6
-	VPADDQ         Y0, Y6, Y0
-	VPMULUDQ       constant13<>+0(SB), Y5, Y6
-	VPMULUDQ       Y13, Y6, Y9
-	VPADDQ         Y4, Y9, Y4
-	VPMULUDQ       448(R11), Y6, Y9
-	VPADDQ         Y3, Y9, Y3
-	VPMULUDQ       416(R11), Y6, Y9
-	VPADDQ         Y1, Y9, Y1
-	VPMULUDQ       352(R11), Y6, Y6
-	VPADDQ         Y2, Y6, Y2
-	VPADDQ         Y11, Y7, Y6
-	VPADDQ         Y14, Y13, Y7
-	VPADDQ         448(R11), Y15, Y9
-	VPADDQ         416(R11), Y10, Y10
-	VPADDQ         352(R11), Y12, Y11
-	VPADDQ         384(R11), Y8, Y8
-	VPMULUDQ       Y6, Y8, Y12
-	VPMULUDQ       Y7, Y8, Y13
-	VPMULUDQ       Y9, Y8, Y14
-	VPMULUDQ       Y10, Y8, Y15
-	VPMULUDQ       Y11, Y8, Y8
-	VMOVDQU        Y2, 352(R11)
-	VMOVDQU        480(R11), Y2
-	VPADDQ         512(R11), Y2, Y2
-	VMOVDQU        Y1, 384(R11)
-	VPMULUDQ       Y6, Y2, Y1
-	VPADDQ         Y13, Y1, Y1
-	VPMULUDQ       Y7, Y2, Y13
-	VPADDQ         Y14, Y13, Y13
-	VPMULUDQ       Y9, Y2, Y14
-	VPADDQ         Y15, Y14, Y14
-	VPMULUDQ       Y10, Y2, Y15
-	VPADDQ         Y8, Y15, Y8
-	VPMULUDQ       constant13<>+0(SB), Y2, Y2
-	VPMULUDQ       Y11, Y2, Y2
-	VPADDQ         Y12, Y2, Y2
-	VMOVDQU        544(R11), Y12
-	VPADDQ         576(R11), Y12, Y12
-	VPMULUDQ       Y6, Y12, Y15
-	VPADDQ         Y13, Y15, Y13
-	VPMULUDQ       Y7, Y12, Y15
-	VPADDQ         Y14, Y15, Y14
-	VPMULUDQ       Y9, Y12, Y15
-	VPADDQ         Y8, Y15, Y8
-	VPMULUDQ       constant13<>+0(SB), Y12, Y12
-	VPMULUDQ       Y10, Y12, Y15
-	VPADDQ         Y2, Y15, Y2
-	VPMULUDQ       Y11, Y12, Y12
-	VPADDQ         Y1, Y12, Y1
-	VMOVDQU        608(R11), Y12
-	VPADDQ         640(R11), Y12, Y12
-	VPMULUDQ       Y6, Y12, Y15
-	VPADDQ         Y14, Y15, Y14
-	VPMULUDQ       Y7, Y12, Y15
-	VPADDQ         Y8, Y15, Y8
-	VPMULUDQ       constant13<>+0(SB), Y12, Y12
-	VPMULUDQ       Y9, Y12, Y15
-	VPADDQ         Y2, Y15, Y2
-	VPMULUDQ       Y10, Y12, Y15
-	VPADDQ         Y1, Y15, Y1
-	VPMULUDQ       Y11, Y12, Y12
+	VPSLLQ         $0x04, Y6, Y4
+	VPADDQ         Y0, Y4, Y0
+	VPSUBQ         128(R11), Y3, Y4
+	VPSUBQ         96(R11), Y5, Y6
+	VPSUBQ         64(R11), Y2, Y9
+	VPSUBQ         32(R11), Y1, Y11
+	VPSUBQ         (R11), Y0, Y12
+	VPADDQ         constant803ffffffffed00<>+0(SB), Y4, Y4
+	VMOVDQU        constant803ffffffffff00<>+0(SB), Y13
+	VPADDQ         Y13, Y6, Y6
+	VPADDQ         Y13, Y9, Y9
+	VPADDQ         Y13, Y11, Y11
 	VPADDQ         Y13, Y12, Y12
-	VPADDQ         832(R11), Y5, Y5
-	VPMULUDQ       Y6, Y5, Y6
-	VPADDQ         Y8, Y6, Y6
-	VPMULUDQ       constant13<>+0(SB), Y5, Y5
-	VPMULUDQ       Y7, Y5, Y7
-	VPADDQ         Y2, Y7, Y2
-	VPMULUDQ       Y9, Y5, Y7
-	VPADDQ         Y1, Y7, Y1
-	VPMULUDQ       Y10, Y5, Y7
-	VPADDQ         Y12, Y7, Y7
-	VPMULUDQ       Y11, Y5, Y5
-	VPADDQ         Y14, Y5, Y5
+	VMOVDQU        constant7ffffffffffff<>+0(SB), Y13
+	VPAND          Y13, Y4, Y14
+	VPSRLQ         $0x33, Y12, Y15
+	VPMULUDQ       constant13<>+0(SB), Y15, Y15
+	VPADDQ         Y14, Y15, Y14
+	VPAND          Y6, Y13, Y15
+	VPSRLQ         $0x33, Y4, Y4
+	VPADDQ         Y15, Y4, Y4
+	VPAND          Y9, Y13, Y15
+	VPSRLQ         $0x33, Y6, Y6
+	VPADDQ         Y15, Y6, Y6
+	VPAND          Y11, Y13, Y15
+	VPSRLQ         $0x33, Y9, Y9
+	VPADDQ         Y15, Y9, Y9
+	VPAND          Y12, Y13, Y12
+	VPSRLQ         $0x33, Y11, Y11
+	VPADDQ         Y12, Y11, Y11
+	VPADDQ         Y7, Y14, Y12
+	VMOVDQU        constant4334000000000000<>+0(SB), Y14
+	VSUBPD         Y14, Y12, Y12
+	VPADDQ         Y7, Y4, Y4
+	VSUBPD         Y14, Y4, Y4
+	VPADDQ         Y7, Y6, Y6
+	VSUBPD         Y14, Y6, Y6
+	VPADDQ         Y7, Y9, Y9
+	VSUBPD         Y14, Y9, Y9
+	VPADDQ         Y7, Y11, Y11
+	VSUBPD         Y14, Y11, Y11
+	VPADDQ         128(R11), Y3, Y3
+	VPADDQ         96(R11), Y5, Y5
+	VPADDQ         64(R11), Y2, Y2
+	VPADDQ         32(R11), Y1, Y1
+	VPADDQ         (R11), Y0, Y0
+	VPADDQ         constant5783ffffffffff8e<>+0(SB), Y3, Y3
+	VPADDQ         constantb053ffffffffffb2<>+0(SB), Y5, Y5
+	VPADDQ         constant923ffffffffffc4<>+0(SB), Y2, Y2
+	VPADDQ         constant61f3ffffffffffd6<>+0(SB), Y1, Y1
+	VPADDQ         constantbac3ffffffffffe8<>+0(SB), Y0, Y0
+	VPAND          Y3, Y13, Y15
+	VMOVDQU        Y11, (R11)
+	VPSRLQ         $0x33, Y0, Y11
+	VPMULUDQ       constant13<>+0(SB), Y11, Y11
+	VPADDQ         Y15, Y11, Y11
+	VPAND          Y5, Y13, Y15
+	VPSRLQ         $0x33, Y3, Y3
+	VPADDQ         Y15, Y3, Y3
+	VPAND          Y2, Y13, Y15
+	VPSRLQ         $0x33, Y5, Y5
+	VPADDQ         Y15, Y5, Y5
+	VPAND          Y1, Y13, Y15
+	VPSRLQ         $0x33, Y2, Y2
+	VPADDQ         Y15, Y2, Y2
+	VPAND          Y0, Y13, Y0
+	VPSRLQ         $0x33, Y1, Y1
+	VPADDQ         Y0, Y1, Y0
+	VPADDQ         Y7, Y11, Y1
+	VSUBPD         Y14, Y1, Y1
+	VPADDQ         Y7, Y3, Y3
+	VSUBPD         Y14, Y3, Y3
+	VPADDQ         Y7, Y5, Y5
+	VSUBPD         Y14, Y5, Y5
+	VPADDQ         Y7, Y2, Y2
+	VSUBPD         Y14, Y2, Y2
+	VPADDQ         Y7, Y0, Y0
+	VSUBPD         Y14, Y0, Y0
+	VPBROADCASTQ   1280(SI), Y11
+	VPBROADCASTQ   1920(SI), Y15
+	VMOVDQU        Y0, 32(R11)
+	VMOVDQU        288(R11), Y0
+	VBLENDVPD      Y0, Y15, Y11, Y11
+	VPADDQ         Y7, Y11, Y11
+	VSUBPD         Y7, Y11, Y11
+	VMOVDQU        2240(AX), Y15
+	VPADDQ         Y7, Y15, Y15
+	VSUBPD         Y7, Y15, Y15
+	VMOVDQU        Y9, 64(R11)
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y11, Y15, Y9
+	VMOVDQU        Y2, 96(R11)
+	VSUBPD         Y10, Y9, Y2
+	VFMSUB231PD    Y11, Y15, Y2
+	VMOVDQU        Y6, 128(R11)
+	VMOVDQU        2304(AX), Y6
+	VPADDQ         Y7, Y6, Y6
+	VSUBPD         Y7, Y6, Y6
+	VMOVDQU        Y5, 160(R11)
+	VPBROADCASTQ   1408(SI), Y5
+	VMOVDQU        Y4, 192(R11)
+	VPBROADCASTQ   2048(SI), Y4
+	VBLENDVPD      Y0, Y4, Y5, Y4
+	VPADDQ         Y7, Y4, Y4
+	VSUBPD         Y7, Y4, Y4
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y11, Y6, Y5
+	VMOVDQU        Y3, 224(R11)
+	VSUBPD         Y10, Y5, Y3
+	VFMSUB231PD    Y11, Y6, Y3
+	VPADDQ         Y9, Y3, Y3
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y4, Y15, Y9
+	VMOVDQU        Y1, 256(R11)
+	VSUBPD         Y10, Y9, Y1
+	VFMSUB231PD    Y4, Y15, Y1
+	VPADDQ         Y5, Y9, Y5
+	VPADDQ         Y3, Y1, Y1
+	VMOVDQU        2368(AX), Y3
+	VPADDQ         Y7, Y3, Y3
+	VSUBPD         Y7, Y3, Y3
+	VPBROADCASTQ   1536(SI), Y9
+	VMOVDQU        Y12, 320(R11)
+	VPBROADCASTQ   2176(SI), Y12
+	VBLENDVPD      Y0, Y12, Y9, Y9
+	VPADDQ         Y7, Y9, Y9
+	VSUBPD         Y7, Y9, Y9
+	VMOVAPD        Y8, Y12
+	VFMADD231PD    Y11, Y3, Y12
+	VSUBPD         Y10, Y12, Y14
+	VFMSUB231PD    Y11, Y3, Y14
+	VPADDQ         Y5, Y14, Y5
+	VMOVAPD        Y8, Y14
+	VFMADD231PD    Y4, Y6, Y14
+	VSUBPD         Y10, Y14, Y13
+	VFMSUB231PD    Y4, Y6, Y13
+	VPADDQ         Y12, Y14, Y12
+	VPADDQ         Y5, Y13, Y5
+	VMOVAPD        Y8, Y13
+	VFMADD231PD    Y9, Y15, Y13
+	VSUBPD         Y10, Y13, Y14
+	VFMSUB231PD    Y9, Y15, Y14
+	VPADDQ         Y12, Y13, Y12
+	VPADDQ         Y5, Y14, Y5
+	VMOVDQU        2432(AX), Y13
+	VPADDQ         Y7, Y13, Y13
+	VSUBPD         Y7, Y13, Y13
+	VPBROADCASTQ   1664(SI), Y14
+	VMOVDQU        Y5, 352(R11)
+	VPBROADCASTQ   2304(SI), Y5
+	VBLENDVPD      Y0, Y5, Y14, Y5
+	VPADDQ         Y7, Y5, Y5
+	VSUBPD         Y7, Y5, Y5
+	VMOVAPD        Y8, Y14
+	VFMADD231PD    Y11, Y13, Y14
+	VMOVDQU        Y1, 384(R11)
+	VSUBPD         Y10, Y14, Y1
+	VFMSUB231PD    Y11, Y13, Y1
+	VPADDQ         Y12, Y1, Y1
+	VMOVAPD        Y8, Y12
+	VFMADD231PD    Y4, Y3, Y12
+	VMOVDQU        Y2, 416(R11)
+	VSUBPD         Y10, Y12, Y2
+	VFMSUB231PD    Y4, Y3, Y2
+	VPADDQ         Y14, Y12, Y12
+	VPADDQ         Y1, Y2, Y1
+	VMOVAPD        Y8, Y2
+	VFMADD231PD    Y9, Y6, Y2
+	VSUBPD         Y10, Y2, Y14
+	VFMSUB231PD    Y9, Y6, Y14
+	VPADDQ         Y12, Y2, Y2
+	VPADDQ         Y1, Y14, Y1
+	VMOVAPD        Y8, Y12
+	VFMADD231PD    Y5, Y15, Y12
+	VSUBPD         Y10, Y12, Y14
+	VFMSUB231PD    Y5, Y15, Y14
+	VPADDQ         Y2, Y12, Y2
+	VPADDQ         Y1, Y14, Y1
+	VMOVDQU        2496(AX), Y12
+	VPADDQ         Y7, Y12, Y12
+	VSUBPD         Y7, Y12, Y12
+	VPBROADCASTQ   1792(SI), Y14
+	VMOVDQU        Y1, 448(R11)
+	VPBROADCASTQ   2432(SI), Y1
+	VBLENDVPD      Y0, Y1, Y14, Y0
+	VPADDQ         Y7, Y0, Y0
+	VSUBPD         Y7, Y0, Y0
+	VMOVAPD        Y8, Y1
+	VFMADD231PD    Y11, Y12, Y1
+	VSUBPD         Y10, Y1, Y14
+	VFMSUB231PD    Y11, Y12, Y14
+	VPADDQ         Y2, Y14, Y2
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y4, Y13, Y11
+	VSUBPD         Y10, Y11, Y14
+	VFMSUB231PD    Y4, Y13, Y14
+	VPADDQ         Y1, Y11, Y1
+	VPADDQ         Y2, Y14, Y2
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y9, Y3, Y11
+	VSUBPD         Y10, Y11, Y14
+	VFMSUB231PD    Y9, Y3, Y14
+	VPADDQ         Y1, Y11, Y1
+	VPADDQ         Y2, Y14, Y2
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y5, Y6, Y11
+	VSUBPD         Y10, Y11, Y14
+	VFMSUB231PD    Y5, Y6, Y14
+	VPADDQ         Y1, Y11, Y1
+	VPADDQ         Y2, Y14, Y2
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y0, Y15, Y11
+	VSUBPD         Y10, Y11, Y14
+	VFMSUB231PD    Y0, Y15, Y14
+	VPADDQ         Y1, Y11, Y1
+	VPADDQ         Y2, Y14, Y2
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y4, Y12, Y11
+	VSUBPD         Y10, Y11, Y14
+	VFMSUB231PD    Y4, Y12, Y14
+	VPADDQ         Y1, Y14, Y1
+	VMOVAPD        Y8, Y4
+	VFMADD231PD    Y9, Y13, Y4
+	VSUBPD         Y10, Y4, Y14
+	VFMSUB231PD    Y9, Y13, Y14
+	VPADDQ         Y11, Y4, Y4
+	VPADDQ         Y1, Y14, Y1
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y5, Y3, Y11
+	VSUBPD         Y10, Y11, Y14
+	VFMSUB231PD    Y5, Y3, Y14
+	VPADDQ         Y4, Y11, Y4
+	VPADDQ         Y1, Y14, Y1
+	VMOVAPD        Y8, Y11
+	VFMADD231PD    Y0, Y6, Y11
+	VSUBPD         Y10, Y11, Y14
+	VFMSUB231PD    Y0, Y6, Y14
+	VPADDQ         Y4, Y11, Y4
+	VPADDQ         Y1, Y14, Y1
+	VPADDQ         416(R11), Y1, Y6
+	VPADDQ         Y1, Y1, Y11
+	VPADDQ         Y6, Y11, Y6
+	VPSLLQ         $0x04, Y1, Y1
+	VPADDQ         Y6, Y1, Y1
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y9, Y12, Y6
+	VSUBPD         Y10, Y6, Y11
+	VFMSUB231PD    Y9, Y12, Y11
+	VPADDQ         Y4, Y11, Y4
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y5, Y13, Y9
+	VSUBPD         Y10, Y9, Y11
+	VFMSUB231PD    Y5, Y13, Y11
+	VPADDQ         Y6, Y9, Y6
+	VPADDQ         Y4, Y11, Y4
+	VMOVAPD        Y8, Y9
+	VFMADD231PD    Y0, Y3, Y9
+	VSUBPD         Y10, Y9, Y11
+	VFMSUB231PD    Y0, Y3, Y11
+	VPADDQ         Y6, Y9, Y3
+	VPADDQ         Y4, Y11, Y4
+	VPADDQ         384(R11), Y4, Y6
+	VPADDQ         Y4, Y4, Y9
+	VPADDQ         Y6, Y9, Y6
+	VPSLLQ         $0x04, Y4, Y4
+	VPADDQ         Y6, Y4, Y4
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y5, Y12, Y6
+	VSUBPD         Y10, Y6, Y9
+	VFMSUB231PD    Y5, Y12, Y9
+	VPADDQ         Y3, Y9, Y3
+	VMOVAPD        Y8, Y5
+	VFMADD231PD    Y0, Y13, Y5
+	VSUBPD         Y10, Y5, Y9
+	VFMSUB231PD    Y0, Y13, Y9
+	VPADDQ         Y6, Y5, Y5
+	VPADDQ         Y3, Y9, Y3
+	VPADDQ         352(R11), Y3, Y6
+	VPADDQ         Y3, Y3, Y9
+	VPADDQ         Y6, Y9, Y6
+	VPSLLQ         $0x04, Y3, Y3
+	VPADDQ         Y6, Y3, Y3
+	VMOVAPD        Y8, Y6
+	VFMADD231PD    Y0, Y12, Y6
+	VSUBPD         Y10, Y6, Y8
+	VFMSUB231PD    Y0, Y12, Y8
+	VPADDQ         Y5, Y8, Y0
+	VPADDQ         448(R11), Y0, Y5
 	VPADDQ         Y0, Y0, Y8
-	VPADDQ         800(R11), Y8, Y9
+	VPADDQ         Y5, Y8, Y5
+	VPSLLQ         $0x04, Y0, Y0
+	VPADDQ         Y5, Y0, Y0
+	VPADDQ         Y2, Y6, Y2
+	VPADDQ         Y6, Y6, Y5
+	VPADDQ         Y2, Y5, Y2
+	VPSLLQ         $0x04, Y6, Y5
+	VPADDQ         Y2, Y5, Y2
+	VMOVDQU        1920(AX), Y5
+	VMOVDQU        1984(AX), Y6
+	VMOVDQU        2048(AX), Y8
+	VMOVDQU        2112(AX), Y9
+	VMOVDQU        2176(AX), Y10
+	VPADDQ         Y5, Y5, Y5
+	VPADDQ         Y6, Y6, Y6
+	VPADDQ         Y8, Y8, Y8
+	VPADDQ         Y9, Y9, Y9
+	VPADDQ         Y10, Y10, Y10
+	VPSUBQ         Y1, Y5, Y11
+	VPSUBQ         Y4, Y6, Y12
+	VPSUBQ         Y3, Y8, Y13
+	VPSUBQ         Y0, Y9, Y14
+	VPSUBQ         Y2, Y10, Y15
+	VPADDQ         constant5c43ffffffffed39<>+0(SB), Y11, Y11
+	VPADDQ         constantafdbffffffffff27<>+0(SB), Y12, Y12
+	VPADDQ         constant373ffffffffff1e<>+0(SB), Y13, Y13
+	VPADDQ         constant570bffffffffff15<>+0(SB), Y14, Y14
+	VPADDQ         constantaaa3ffffffffff0c<>+0(SB), Y15, Y15
+	VMOVDQU        Y2, 288(R11)
+	VMOVDQU        constant7ffffffffffff<>+0(SB), Y2
+	VMOVDQU        Y10, 352(R11)
+	VPAND          Y2, Y11, Y10
+	VMOVDQU        Y0, 384(R11)
+	VPSRLQ         $0x33, Y15, Y0
+	VPMULUDQ       constant13<>+0(SB), Y0, Y0
+	VPADDQ         Y10, Y0, Y0
+	VPAND          Y12, Y2, Y10
+	VPSRLQ         $0x33, Y11, Y11
+	VPADDQ         Y10, Y11, Y10
+	VPAND          Y13, Y2, Y11
+	VPSRLQ         $0x33, Y12, Y12
+	VPADDQ         Y11, Y12, Y11
+	VPAND          Y14, Y2, Y12
+	VPSRLQ         $0x33, Y13, Y13
+	VPADDQ         Y12, Y13, Y12
+	VPAND          Y15, Y2, Y13
+	VPSRLQ         $0x33, Y14, Y14
+	VPADDQ         Y13, Y14, Y13
+	VPADDQ         Y7, Y0, Y0
+	VMOVDQU        constant4334000000000000<>+0(SB), Y14
+	VSUBPD         Y14, Y0, Y0
+	VPADDQ         Y7, Y10, Y10
+	VSUBPD         Y14, Y10, Y10
+	VPADDQ         Y7, Y11, Y11
+	VSUBPD         Y14, Y11, Y11
+	VPADDQ         Y7, Y12, Y12
+	VSUBPD         Y14, Y12, Y12
+	VPADDQ         Y7, Y13, Y13
+	VSUBPD         Y14, Y13, Y13
+	VPADDQ         Y5, Y1, Y1
+	VPADDQ         Y6, Y4, Y4
+	VPADDQ         Y8, Y3, Y3
+	VPADDQ         384(R11), Y9, Y5
+	VMOVDQU        288(R11), Y6
+	VPADDQ         352(R11), Y6, Y6
+	VPADDQ         constantabc3ffffffffffc7<>+0(SB), Y1, Y1
+	VPADDQ         constant582bffffffffffd9<>+0(SB), Y4, Y4
+	VPADDQ         constant493ffffffffffe2<>+0(SB), Y3, Y3
+	VPADDQ         constantb0fbffffffffffeb<>+0(SB), Y5, Y5
+	VPADDQ         constant5d63fffffffffff4<>+0(SB), Y6, Y6
+	VPAND          Y1, Y2, Y8
+	VPSRLQ         $0x33, Y6, Y9
+	VPMULUDQ       constant13<>+0(SB), Y9, Y9
+	VPADDQ         Y8, Y9, Y8
+	VPAND          Y4, Y2, Y9
+	VPSRLQ         $0x33, Y1, Y1
+	VPADDQ         Y9, Y1, Y1
+	VPAND          Y3, Y2, Y9
+	VPSRLQ         $0x33, Y4, Y4
+	VPADDQ         Y9, Y4, Y4
+	VPAND          Y5, Y2, Y9
+	VPSRLQ         $0x33, Y3, Y3
+	VPADDQ         Y9, Y3, Y3
+	VPAND          Y6, Y2, Y6
+	VPSRLQ         $0x33, Y5, Y5
+	VPADDQ         Y6, Y5, Y5
+	VPADDQ         Y7, Y8, Y6
+	VSUBPD         Y14, Y6, Y6
+	VPADDQ         Y7, Y1, Y1
+	VSUBPD         Y14, Y1, Y1
+	VPADDQ         Y7, Y4, Y4
+	VSUBPD         Y14, Y4, Y4
+	VPADDQ         Y7, Y3, Y3
+	VSUBPD         Y14, Y3, Y3
+	VPADDQ         Y7, Y5, Y5
+	VSUBPD         Y14, Y5, Y5
+	VMOVDQU        constant4668000000000000<>+0(SB), Y7
+	VMOVAPD        Y7, Y8
+	VMOVDQU        320(R11), Y9
+	VMOVDQU        256(R11), Y14
+	VFMADD231PD    Y9, Y14, Y8
+	VMOVDQU        constant4668000000000003<>+0(SB), Y15
+	VMOVDQU        Y13, 288(R11)
+	VSUBPD         Y15, Y8, Y13
+	VFMSUB231PD    Y9, Y14, Y13
+	VMOVDQU        Y12, 352(R11)
+	VMOVAPD        Y7, Y12
+	VMOVDQU        Y11, 384(R11)
+	VMOVDQU        224(R11), Y11
+	VFMADD231PD    Y11, Y9, Y12
+	VMOVDQU        Y10, 416(R11)
+	VSUBPD         Y15, Y12, Y10
+	VFMSUB231PD    Y9, Y11, Y10
+	VMOVDQU        Y0, 448(R11)
+	VMOVAPD        Y12, Y0
+	VMOVDQU        Y5, 480(R11)
+	VMOVDQU        192(R11), Y5
+	VFMADD231PD    Y5, Y14, Y0
+	VSUBPD         Y12, Y0, Y12
+	VFMSUB231PD    Y5, Y14, Y12
+	VADDPD         Y10, Y12, Y12
+	VPADDQ         Y8, Y12, Y8
+	VMOVAPD        Y7, Y10
+	VMOVDQU        160(R11), Y12
+	VFMADD231PD    Y12, Y9, Y10
+	VMOVDQU        Y3, 512(R11)
+	VSUBPD         Y15, Y10, Y3
+	VFMSUB231PD    Y9, Y12, Y3
+	VMOVDQU        Y4, 544(R11)
+	VMOVAPD        Y10, Y4
+	VFMADD231PD    Y5, Y11, Y4
+	VSUBPD         Y10, Y4, Y10
+	VFMSUB231PD    Y5, Y11, Y10
+	VADDPD         Y3, Y10, Y10
+	VPADDQ         Y0, Y10, Y0
+	VMOVAPD        Y7, Y3
+	VMOVDQU        128(R11), Y10
+	VFMADD231PD    Y10, Y14, Y3
+	VMOVDQU        Y1, 576(R11)
+	VSUBPD         Y15, Y3, Y1
+	VFMSUB231PD    Y10, Y14, Y1
+	VPADDQ         Y4, Y3, Y3
+	VPADDQ         Y0, Y1, Y0
+	VMOVAPD        Y7, Y1
+	VMOVDQU        96(R11), Y4
+	VFMADD231PD    Y4, Y9, Y1
+	VMOVDQU        Y6, 608(R11)
+	VSUBPD         Y15, Y1, Y6
+	VFMSUB231PD    Y9, Y4, Y6
+	VMOVAPD        Y1, Y2
+	VFMADD231PD    Y5, Y12, Y2
+	VSUBPD         Y1, Y2, Y1
+	VFMSUB231PD    Y5, Y12, Y1
+	VADDPD         Y6, Y1, Y1
+	VPADDQ         Y3, Y1, Y1
+	VMOVAPD        Y7, Y3
+	VFMADD231PD    Y10, Y11, Y3
+	VSUBPD         Y15, Y3, Y6
+	VFMSUB231PD    Y10, Y11, Y6
+	VMOVDQU        Y0, 640(R11)
+	VMOVAPD        Y3, Y0
+	VMOVDQU        Y8, 672(R11)
+	VMOVDQU        64(R11), Y8
+	VFMADD231PD    Y8, Y14, Y0
+	VSUBPD         Y3, Y0, Y3
+	VFMSUB231PD    Y8, Y14, Y3
+	VADDPD         Y6, Y3, Y3
+	VPADDQ         Y2, Y0, Y0
+	VPADDQ         Y1, Y3, Y1
+	VMOVAPD        Y7, Y2
+	VMOVDQU        32(R11), Y3
+	VFMADD231PD    Y3, Y9, Y2
+	VSUBPD         Y15, Y2, Y6
+	VFMSUB231PD    Y9, Y3, Y6
+	VMOVAPD        Y2, Y9
+	VFMADD231PD    Y5, Y4, Y9
+	VSUBPD         Y2, Y9, Y2
+	VFMSUB231PD    Y5, Y4, Y2
+	VADDPD         Y6, Y2, Y2
+	VPADDQ         Y0, Y2, Y0
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y10, Y12, Y2
+	VSUBPD         Y15, Y2, Y6
+	VFMSUB231PD    Y10, Y12, Y6
+	VMOVDQU        Y1, 704(R11)
+	VMOVAPD        Y2, Y1
+	VFMADD231PD    Y8, Y11, Y1
+	VSUBPD         Y2, Y1, Y2
+	VFMSUB231PD    Y8, Y11, Y2
+	VADDPD         Y6, Y2, Y2
+	VPADDQ         Y9, Y1, Y1
+	VPADDQ         Y0, Y2, Y0
+	VMOVAPD        Y7, Y2
+	VMOVDQU        (R11), Y6
+	VFMADD231PD    Y6, Y14, Y2
+	VSUBPD         Y15, Y2, Y9
+	VFMSUB231PD    Y6, Y14, Y9
+	VPADDQ         Y1, Y2, Y1
+	VPADDQ         Y0, Y9, Y0
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y5, Y3, Y2
+	VSUBPD         Y15, Y2, Y9
+	VFMSUB231PD    Y5, Y3, Y9
+	VMOVAPD        Y2, Y5
+	VFMADD231PD    Y10, Y4, Y5
+	VSUBPD         Y2, Y5, Y2
+	VFMSUB231PD    Y10, Y4, Y2
+	VADDPD         Y9, Y2, Y2
+	VPADDQ         Y1, Y2, Y1
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y8, Y12, Y2
+	VSUBPD         Y15, Y2, Y9
+	VFMSUB231PD    Y8, Y12, Y9
+	VMOVAPD        Y2, Y14
+	VFMADD231PD    Y6, Y11, Y14
+	VSUBPD         Y2, Y14, Y2
+	VFMSUB231PD    Y6, Y11, Y2
+	VADDPD         Y9, Y2, Y2
+	VPADDQ         Y5, Y14, Y5
+	VPADDQ         Y1, Y2, Y1
+	VPADDQ         Y13, Y1, Y2
+	VPADDQ         Y1, Y1, Y9
+	VPADDQ         Y2, Y9, Y2
+	VPSLLQ         $0x04, Y1, Y1
+	VPADDQ         Y2, Y1, Y1
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y10, Y3, Y2
+	VSUBPD         Y15, Y2, Y9
+	VFMSUB231PD    Y10, Y3, Y9
+	VMOVAPD        Y2, Y13
+	VFMADD231PD    Y8, Y4, Y13
+	VSUBPD         Y2, Y13, Y2
+	VFMSUB231PD    Y8, Y4, Y2
+	VADDPD         Y9, Y2, Y2
+	VPADDQ         Y5, Y2, Y2
+	VMOVAPD        Y7, Y5
+	VFMADD231PD    Y6, Y12, Y5
+	VSUBPD         Y15, Y5, Y9
+	VFMSUB231PD    Y6, Y12, Y9
+	VPADDQ         Y13, Y5, Y5
+	VPADDQ         Y2, Y9, Y2
+	VPADDQ         672(R11), Y2, Y9
+	VPADDQ         Y2, Y2, Y13
+	VPADDQ         Y9, Y13, Y9
+	VPSLLQ         $0x04, Y2, Y2
+	VPADDQ         Y9, Y2, Y2
+	VMOVAPD        Y7, Y9
+	VFMADD231PD    Y8, Y3, Y9
+	VSUBPD         Y15, Y9, Y13
+	VFMSUB231PD    Y8, Y3, Y13
+	VMOVAPD        Y9, Y14
+	VFMADD231PD    Y6, Y4, Y14
+	VSUBPD         Y9, Y14, Y9
+	VFMSUB231PD    Y6, Y4, Y9
+	VADDPD         Y13, Y9, Y9
+	VPADDQ         Y5, Y9, Y5
+	VPADDQ         640(R11), Y5, Y9
+	VPADDQ         Y5, Y5, Y13
+	VPADDQ         Y9, Y13, Y9
+	VPSLLQ         $0x04, Y5, Y5
+	VPADDQ         Y9, Y5, Y5
+	VMOVAPD        Y7, Y9
+	VFMADD231PD    Y6, Y3, Y9
+	VSUBPD         Y15, Y9, Y13
+	VFMSUB231PD    Y6, Y3, Y13
+	VPADDQ         Y14, Y13, Y13
+	VPADDQ         704(R11), Y13, Y14
+	VPADDQ         Y13, Y13, Y6
+	VPADDQ         Y14, Y6, Y6
+	VPSLLQ         $0x04, Y13, Y13
+	VPADDQ         Y6, Y13, Y6
+	VPADDQ         Y0, Y9, Y0
+	VPADDQ         Y9, Y9, Y13
+	VPADDQ         Y0, Y13, Y0
+	VPSLLQ         $0x04, Y9, Y9
+	VPADDQ         Y0, Y9, Y0
+	VPADDQ         constant1747ffffffffff55<>+0(SB), Y1, Y1
+	VPADDQ         constanta27ffffffffffc1<>+0(SB), Y2, Y2
+	VPADDQ         constantc3afffffffffffcf<>+0(SB), Y5, Y5
+	VPADDQ         constantb68fffffffffffdc<>+0(SB), Y6, Y6
+	VPADDQ         constant7017ffffffffffea<>+0(SB), Y0, Y0
+	VMOVDQU        constant7ffffffffffff<>+0(SB), Y9
+	VPAND          Y9, Y1, Y13
+	VPSRLQ         $0x33, Y0, Y14
+	VPMULUDQ       constant13<>+0(SB), Y14, Y14
+	VPADDQ         Y13, Y14, Y13
+	VPAND          Y2, Y9, Y14
+	VPSRLQ         $0x33, Y1, Y1
+	VPADDQ         Y14, Y1, Y1
+	VPAND          Y5, Y9, Y14
+	VPSRLQ         $0x33, Y2, Y2
+	VPADDQ         Y14, Y2, Y2
+	VPAND          Y6, Y9, Y14
+	VPSRLQ         $0x33, Y5, Y5
+	VPADDQ         Y14, Y5, Y5
+	VPAND          Y0, Y9, Y0
+	VPSRLQ         $0x33, Y6, Y6
+	VPADDQ         Y0, Y6, Y0
+	VMOVDQU        Y13, 2240(AX)
+	VMOVDQU        Y1, 2304(AX)
+	VMOVDQU        Y2, 2368(AX)
+	VMOVDQU        Y5, 2432(AX)
+	VMOVDQU        Y0, 2496(AX)
+	VMOVAPD        Y7, Y0
+	VMOVDQU        608(R11), Y1
+	VMOVDQU        256(R11), Y2
+	VFMADD231PD    Y1, Y2, Y0
+	VSUBPD         Y15, Y0, Y5
+	VFMSUB231PD    Y1, Y2, Y5
+	VMOVAPD        Y7, Y6
+	VFMADD231PD    Y1, Y11, Y6
+	VSUBPD         Y15, Y6, Y13
+	VFMSUB231PD    Y1, Y11, Y13
+	VMOVAPD        Y6, Y14
+	VMOVDQU        576(R11), Y9
+	VFMADD231PD    Y9, Y2, Y14
+	VSUBPD         Y6, Y14, Y6
+	VFMSUB231PD    Y9, Y2, Y6
+	VADDPD         Y13, Y6, Y6
+	VPADDQ         Y0, Y6, Y0
+	VMOVAPD        Y7, Y6
+	VFMADD231PD    Y1, Y12, Y6
+	VSUBPD         Y15, Y6, Y13
+	VFMSUB231PD    Y1, Y12, Y13
+	VMOVAPD        Y6, Y8
+	VFMADD231PD    Y9, Y11, Y8
+	VSUBPD         Y6, Y8, Y6
+	VFMSUB231PD    Y9, Y11, Y6
+	VADDPD         Y13, Y6, Y6
+	VPADDQ         Y14, Y6, Y6
+	VMOVAPD        Y7, Y13
+	VMOVDQU        544(R11), Y14
+	VFMADD231PD    Y14, Y2, Y13
+	VSUBPD         Y15, Y13, Y10
+	VFMSUB231PD    Y14, Y2, Y10
+	VPADDQ         Y8, Y13, Y8
+	VPADDQ         Y6, Y10, Y6
+	VMOVAPD        Y7, Y10
+	VFMADD231PD    Y1, Y4, Y10
+	VSUBPD         Y15, Y10, Y13
+	VFMSUB231PD    Y1, Y4, Y13
+	VMOVDQU        Y6, 640(R11)
+	VMOVAPD        Y10, Y6
+	VFMADD231PD    Y9, Y12, Y6
+	VSUBPD         Y10, Y6, Y10
+	VFMSUB231PD    Y9, Y12, Y10
+	VADDPD         Y13, Y10, Y10
+	VPADDQ         Y8, Y10, Y8
+	VMOVAPD        Y7, Y10
+	VFMADD231PD    Y14, Y11, Y10
+	VSUBPD         Y15, Y10, Y13
+	VFMSUB231PD    Y14, Y11, Y13
+	VMOVDQU        Y0, 672(R11)
+	VMOVAPD        Y10, Y0
+	VMOVDQU        Y5, 704(R11)
+	VMOVDQU        512(R11), Y5
+	VFMADD231PD    Y5, Y2, Y0
+	VSUBPD         Y10, Y0, Y10
+	VFMSUB231PD    Y5, Y2, Y10
+	VADDPD         Y13, Y10, Y10
+	VPADDQ         Y6, Y0, Y0
+	VPADDQ         Y8, Y10, Y6
+	VMOVAPD        Y7, Y8
+	VFMADD231PD    Y1, Y3, Y8
+	VSUBPD         Y15, Y8, Y10
+	VFMSUB231PD    Y1, Y3, Y10
+	VMOVAPD        Y8, Y13
+	VFMADD231PD    Y9, Y4, Y13
+	VSUBPD         Y8, Y13, Y8
+	VFMSUB231PD    Y9, Y4, Y8
+	VADDPD         Y10, Y8, Y8
+	VPADDQ         Y0, Y8, Y0
+	VMOVAPD        Y7, Y8
+	VFMADD231PD    Y14, Y12, Y8
+	VSUBPD         Y15, Y8, Y10
+	VFMSUB231PD    Y14, Y12, Y10
+	VMOVAPD        Y8, Y1
+	VFMADD231PD    Y5, Y11, Y1
+	VSUBPD         Y8, Y1, Y8
+	VFMSUB231PD    Y5, Y11, Y8
+	VADDPD         Y10, Y8, Y8
+	VPADDQ         Y13, Y1, Y1
+	VPADDQ         Y0, Y8, Y0
+	VMOVAPD        Y7, Y8
+	VMOVDQU        480(R11), Y10
+	VFMADD231PD    Y10, Y2, Y8
+	VSUBPD         Y15, Y8, Y13
+	VFMSUB231PD    Y10, Y2, Y13
+	VPADDQ         Y1, Y8, Y1
+	VPADDQ         Y0, Y13, Y0
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y9, Y3, Y2
+	VSUBPD         Y15, Y2, Y8
+	VFMSUB231PD    Y9, Y3, Y8
+	VMOVAPD        Y2, Y13
+	VFMADD231PD    Y14, Y4, Y13
+	VSUBPD         Y2, Y13, Y2
+	VFMSUB231PD    Y14, Y4, Y2
+	VADDPD         Y8, Y2, Y2
+	VPADDQ         Y1, Y2, Y1
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y5, Y12, Y2
+	VSUBPD         Y15, Y2, Y8
+	VFMSUB231PD    Y5, Y12, Y8
+	VMOVAPD        Y2, Y9
+	VFMADD231PD    Y10, Y11, Y9
+	VSUBPD         Y2, Y9, Y2
+	VFMSUB231PD    Y10, Y11, Y2
+	VADDPD         Y8, Y2, Y2
+	VPADDQ         Y13, Y9, Y8
+	VPADDQ         Y1, Y2, Y1
+	VPADDQ         704(R11), Y1, Y2
+	VPADDQ         Y1, Y1, Y9
+	VPADDQ         Y2, Y9, Y2
+	VPSLLQ         $0x04, Y1, Y1
+	VPADDQ         Y2, Y1, Y1
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y14, Y3, Y2
+	VSUBPD         Y15, Y2, Y9
+	VFMSUB231PD    Y14, Y3, Y9
+	VMOVAPD        Y2, Y11
+	VFMADD231PD    Y5, Y4, Y11
+	VSUBPD         Y2, Y11, Y2
+	VFMSUB231PD    Y5, Y4, Y2
+	VADDPD         Y9, Y2, Y2
+	VPADDQ         Y8, Y2, Y2
+	VMOVAPD        Y7, Y8
+	VFMADD231PD    Y10, Y12, Y8
+	VSUBPD         Y15, Y8, Y9
+	VFMSUB231PD    Y10, Y12, Y9
+	VPADDQ         Y11, Y8, Y8
+	VPADDQ         Y2, Y9, Y2
+	VPADDQ         672(R11), Y2, Y9
+	VPADDQ         Y2, Y2, Y11
+	VPADDQ         Y9, Y11, Y9
+	VPSLLQ         $0x04, Y2, Y2
+	VPADDQ         Y9, Y2, Y2
+	VMOVAPD        Y7, Y9
+	VFMADD231PD    Y5, Y3, Y9
+	VSUBPD         Y15, Y9, Y11
+	VFMSUB231PD    Y5, Y3, Y11
+	VMOVAPD        Y9, Y12
+	VFMADD231PD    Y10, Y4, Y12
+	VSUBPD         Y9, Y12, Y9
+	VFMSUB231PD    Y10, Y4, Y9
+	VADDPD         Y11, Y9, Y9
+	VPADDQ         Y8, Y9, Y4
+	VPADDQ         640(R11), Y4, Y8
+	VPADDQ         Y4, Y4, Y9
+	VPADDQ         Y8, Y9, Y8
+	VPSLLQ         $0x04, Y4, Y4
+	VPADDQ         Y8, Y4, Y4
+	VMOVAPD        Y7, Y8
+	VFMADD231PD    Y10, Y3, Y8
+	VSUBPD         Y15, Y8, Y9
+	VFMSUB231PD    Y10, Y3, Y9
+	VPADDQ         Y12, Y9, Y3
+	VPADDQ         Y6, Y3, Y6
+	VPADDQ         Y3, Y3, Y9
+	VPADDQ         Y6, Y9, Y6
+	VPSLLQ         $0x04, Y3, Y3
+	VPADDQ         Y6, Y3, Y3
+	VPADDQ         Y0, Y8, Y0
+	VPADDQ         Y8, Y8, Y6
+	VPADDQ         Y0, Y6, Y0
+	VPSLLQ         $0x04, Y8, Y6
+	VPADDQ         Y0, Y6, Y0
+	VMOVAPD        Y7, Y6
+	VMOVDQU        320(R11), Y8
+	VMOVDQU        448(R11), Y9
+	VFMADD231PD    Y8, Y9, Y6
+	VSUBPD         Y15, Y6, Y11
+	VFMSUB231PD    Y8, Y9, Y11
+	VMOVAPD        Y7, Y12
+	VMOVDQU        416(R11), Y13
+	VFMADD231PD    Y13, Y8, Y12
+	VSUBPD         Y15, Y12, Y10
+	VFMSUB231PD    Y8, Y13, Y10
+	VMOVAPD        Y12, Y5
+	VMOVDQU        192(R11), Y14
+	VFMADD231PD    Y14, Y9, Y5
+	VSUBPD         Y12, Y5, Y12
+	VFMSUB231PD    Y14, Y9, Y12
+	VADDPD         Y10, Y12, Y12
+	VPADDQ         Y6, Y12, Y6
+	VMOVAPD        Y7, Y10
+	VMOVDQU        384(R11), Y12
+	VFMADD231PD    Y12, Y8, Y10
+	VMOVDQU        Y0, 32(R11)
+	VSUBPD         Y15, Y10, Y0
+	VFMSUB231PD    Y8, Y12, Y0
+	VMOVDQU        Y3, 96(R11)
+	VMOVAPD        Y10, Y3
+	VFMADD231PD    Y14, Y13, Y3
+	VSUBPD         Y10, Y3, Y10
+	VFMSUB231PD    Y14, Y13, Y10
+	VADDPD         Y0, Y10, Y10
+	VPADDQ         Y5, Y10, Y0
+	VMOVAPD        Y7, Y5
+	VMOVDQU        128(R11), Y10
+	VFMADD231PD    Y10, Y9, Y5
+	VMOVDQU        Y4, 160(R11)
+	VSUBPD         Y15, Y5, Y4
+	VFMSUB231PD    Y10, Y9, Y4
+	VPADDQ         Y3, Y5, Y3
+	VPADDQ         Y0, Y4, Y0
+	VMOVAPD        Y7, Y4
+	VMOVDQU        352(R11), Y5
+	VFMADD231PD    Y5, Y8, Y4
+	VMOVDQU        Y2, 224(R11)
+	VSUBPD         Y15, Y4, Y2
+	VFMSUB231PD    Y8, Y5, Y2
+	VMOVDQU        Y1, 256(R11)
+	VMOVAPD        Y4, Y1
+	VFMADD231PD    Y14, Y12, Y1
+	VSUBPD         Y4, Y1, Y4
+	VFMSUB231PD    Y14, Y12, Y4
+	VADDPD         Y2, Y4, Y4
+	VPADDQ         Y3, Y4, Y2
+	VMOVAPD        Y7, Y3
+	VFMADD231PD    Y10, Y13, Y3
+	VSUBPD         Y15, Y3, Y4
+	VFMSUB231PD    Y10, Y13, Y4
+	VMOVDQU        Y0, 640(R11)
+	VMOVAPD        Y3, Y0
+	VMOVDQU        Y6, 672(R11)
+	VMOVDQU        64(R11), Y6
+	VFMADD231PD    Y6, Y9, Y0
+	VSUBPD         Y3, Y0, Y3
+	VFMSUB231PD    Y6, Y9, Y3
+	VADDPD         Y4, Y3, Y3
+	VPADDQ         Y1, Y0, Y0
+	VPADDQ         Y2, Y3, Y1
+	VMOVAPD        Y7, Y2
+	VMOVDQU        288(R11), Y3
+	VFMADD231PD    Y3, Y8, Y2
+	VSUBPD         Y15, Y2, Y4
+	VFMSUB231PD    Y8, Y3, Y4
+	VMOVAPD        Y2, Y8
+	VFMADD231PD    Y14, Y5, Y8
+	VSUBPD         Y2, Y8, Y2
+	VFMSUB231PD    Y14, Y5, Y2
+	VADDPD         Y4, Y2, Y2
+	VPADDQ         Y0, Y2, Y0
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y10, Y12, Y2
+	VSUBPD         Y15, Y2, Y4
+	VFMSUB231PD    Y10, Y12, Y4
+	VMOVDQU        Y1, 320(R11)
+	VMOVAPD        Y2, Y1
+	VFMADD231PD    Y6, Y13, Y1
+	VSUBPD         Y2, Y1, Y2
+	VFMSUB231PD    Y6, Y13, Y2
+	VADDPD         Y4, Y2, Y2
+	VPADDQ         Y8, Y1, Y1
+	VPADDQ         Y0, Y2, Y0
+	VMOVAPD        Y7, Y2
+	VMOVDQU        (R11), Y4
+	VFMADD231PD    Y4, Y9, Y2
+	VSUBPD         Y15, Y2, Y8
+	VFMSUB231PD    Y4, Y9, Y8
+	VPADDQ         Y1, Y2, Y1
+	VPADDQ         Y0, Y8, Y0
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y14, Y3, Y2
+	VSUBPD         Y15, Y2, Y8
+	VFMSUB231PD    Y14, Y3, Y8
+	VMOVAPD        Y2, Y14
+	VFMADD231PD    Y10, Y5, Y14
+	VSUBPD         Y2, Y14, Y2
+	VFMSUB231PD    Y10, Y5, Y2
+	VADDPD         Y8, Y2, Y2
+	VPADDQ         Y1, Y2, Y1
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y6, Y12, Y2
+	VSUBPD         Y15, Y2, Y8
+	VFMSUB231PD    Y6, Y12, Y8
+	VMOVAPD        Y2, Y9
+	VFMADD231PD    Y4, Y13, Y9
+	VSUBPD         Y2, Y9, Y2
+	VFMSUB231PD    Y4, Y13, Y2
+	VADDPD         Y8, Y2, Y2
+	VPADDQ         Y14, Y9, Y8
+	VPADDQ         Y1, Y2, Y1
+	VPADDQ         Y11, Y1, Y2
+	VPADDQ         Y1, Y1, Y9
+	VPADDQ         Y2, Y9, Y2
+	VPSLLQ         $0x04, Y1, Y1
+	VPADDQ         Y2, Y1, Y1
+	VMOVAPD        Y7, Y2
+	VFMADD231PD    Y10, Y3, Y2
+	VSUBPD         Y15, Y2, Y9
+	VFMSUB231PD    Y10, Y3, Y9
+	VMOVAPD        Y2, Y10
+	VFMADD231PD    Y6, Y5, Y10
+	VSUBPD         Y2, Y10, Y2
+	VFMSUB231PD    Y6, Y5, Y2
+	VADDPD         Y9, Y2, Y2
+	VPADDQ         Y8, Y2, Y2
+	VMOVAPD        Y7, Y8
+	VFMADD231PD    Y4, Y12, Y8
+	VSUBPD         Y15, Y8, Y9
+	VFMSUB231PD    Y4, Y12, Y9
+	VPADDQ         Y10, Y8, Y8
+	VPADDQ         Y2, Y9, Y2
+	VPADDQ         672(R11), Y2, Y9
+	VPADDQ         Y2, Y2, Y10
+	VPADDQ         Y9, Y10, Y9
+	VPSLLQ         $0x04, Y2, Y2
+	VPADDQ         Y9, Y2, Y2
+	VMOVAPD        Y7, Y9
+	VFMADD231PD    Y6, Y3, Y9
+	VSUBPD         Y15, Y9, Y10
+	VFMSUB231PD    Y6, Y3, Y10
+	VMOVAPD        Y9, Y6
+	VFMADD231PD    Y4, Y5, Y6
+	VSUBPD         Y9, Y6, Y9
+	VFMSUB231PD    Y4, Y5, Y9
+	VADDPD         Y10, Y9, Y9
+	VPADDQ         Y8, Y9, Y8
+	VPADDQ         640(R11), Y8, Y9
 	VPADDQ         Y8, Y8, Y10
 	VPADDQ         Y9, Y10, Y9
 	VPSLLQ         $0x04, Y8, Y8
 	VPADDQ         Y9, Y8, Y8
-	VPADDQ         800(R11), Y4, Y9
-	VPSUBQ         Y9, Y2, Y2
-	VPADDQ         Y4, Y4, Y4
-	VMOVDQU        768(R11), Y9
-	VPADDQ         Y9, Y4, Y4
-	VPADDQ         Y9, Y3, Y9
-	VPSUBQ         Y9, Y1, Y1
-	VPADDQ         Y3, Y3, Y3
-	VMOVDQU        736(R11), Y9
-	VPADDQ         Y9, Y3, Y3
-	VMOVDQU        384(R11), Y10
-	VPADDQ         Y10, Y9, Y9
-	VPSUBQ         Y9, Y7, Y7
-	VPADDQ         Y10, Y10, Y9
-	VMOVDQU        704(R11), Y10
-	VPADDQ         Y10, Y9, Y9
-	VMOVDQU        352(R11), Y11
-	VPADDQ         Y11, Y10, Y10
-	VPSUBQ         Y10, Y5, Y5
-	VPADDQ         Y11, Y11, Y10
-	VMOVDQU        672(R11), Y11
-	VPADDQ         Y11, Y10, Y10
-	VPADDQ         Y11, Y0, Y0
-	VPSUBQ         Y0, Y6, Y0
-	VPADDQ         constant1fffff6800000000<>+0(SB), Y8, Y6
-	VPSUBQ         320(R11), Y6, Y6
-	VMOVDQU        constantffffff800000000<>+0(SB), Y11
-	VPADDQ         Y11, Y2, Y12
-	VPSUBQ         288(R11), Y12, Y12
-	VMOVDQU        constant1ffffff800000000<>+0(SB), Y13
-	VPADDQ         Y13, Y4, Y14
-	VPSUBQ         256(R11), Y14, Y14
-	VPADDQ         Y11, Y1, Y15
-	VPSUBQ         224(R11), Y15, Y15
-	VMOVDQU        Y3, 352(R11)
-	VPADDQ         Y13, Y3, Y3
-	VPSUBQ         192(R11), Y3, Y3
-	VMOVDQU        Y7, 384(R11)
-	VPADDQ         Y11, Y7, Y7
-	VPSUBQ         160(R11), Y7, Y7
-	VMOVDQU        Y9, 416(R11)
-	VPADDQ         Y13, Y9, Y9
-	VPSUBQ         128(R11), Y9, Y9
-	VMOVDQU        Y5, 448(R11)
-	VPADDQ         Y11, Y5, Y5
-	VPSUBQ         96(R11), Y5, Y5
-	VPADDQ         Y13, Y10, Y13
-	VPSUBQ         64(R11), Y13, Y13
-	VPADDQ         Y11, Y0, Y11
-	VPSUBQ         32(R11), Y11, Y11
-	VMOVDQU        Y0, 480(R11)
-	VPSRLQ         $0x1a, Y6, Y0
-	VPAND          constant3ffffff<>+0(SB), Y6, Y6
-	VPADDQ         Y12, Y0, Y0
-	VPSRLQ         $0x19, Y7, Y12
-	VMOVDQU        Y10, 512(R11)
-	VMOVDQU        constant1ffffff<>+0(SB), Y10
-	VPAND          Y10, Y7, Y7
-	VPADDQ         Y9, Y12, Y9
-	VPSRLQ         $0x19, Y0, Y12
-	VPAND          Y0, Y10, Y0
-	VPADDQ         Y14, Y12, Y12
-	VPSRLQ         $0x1a, Y9, Y14
-	VMOVDQU        Y1, 544(R11)
-	VMOVDQU        constant3ffffff<>+0(SB), Y1
-	VPAND          Y1, Y9, Y9
-	VPADDQ         Y5, Y14, Y5
-	VPSRLQ         $0x1a, Y12, Y14
-	VPAND          Y12, Y1, Y12
-	VPADDQ         Y15, Y14, Y14
-	VPSRLQ         $0x19, Y5, Y15
-	VPAND          Y5, Y10, Y5
-	VPADDQ         Y13, Y15, Y13
-	VPSRLQ         $0x19, Y14, Y15
-	VPAND          Y14, Y10, Y14
-	VPADDQ         Y3, Y15, Y3
-	VPSRLQ         $0x1a, Y13, Y15
-	VPAND          Y13, Y1, Y13
-	VPADDQ         Y11, Y15, Y11
-	VPSRLQ         $0x1a, Y3, Y15
-	VPAND          Y3, Y1, Y3
-	VPADDQ         Y7, Y15, Y7
-	VPSRLQ         $0x19, Y11, Y15
-	VPAND          Y11, Y10, Y11
-	VPADDQ         Y6, Y15, Y6
-	VMOVDQU        Y11, 576(R11)
-	VPADDQ         Y15, Y15, Y11
-	VPADDQ         Y6, Y11, Y6
-	VPSLLQ         $0x04, Y15, Y11
-	VPADDQ         Y6, Y11, Y6
-	VPSRLQ         $0x19, Y7, Y11
-	VPAND          Y7, Y10, Y7
-	VPADDQ         Y9, Y11, Y9
-	VPSRLQ         $0x1a, Y6, Y11
-	VPAND          Y6, Y1, Y6
-	VPADDQ         Y0, Y11, Y0
-	VPADDQ         320(R11), Y8, Y8
-	VPADDQ         288(R11), Y2, Y2
-	VPADDQ         256(R11), Y4, Y4
-	VMOVDQU        224(R11), Y11
-	VPADDQ         544(R11), Y11, Y11
-	VMOVDQU        192(R11), Y15
-	VPADDQ         352(R11), Y15, Y15
-	VMOVDQU        Y5, 192(R11)
-	VMOVDQU        160(R11), Y5
-	VPADDQ         384(R11), Y5, Y5
-	VMOVDQU        Y7, 160(R11)
-	VMOVDQU        128(R11), Y7
-	VPADDQ         416(R11), Y7, Y7
-	VMOVDQU        Y14, 128(R11)
-	VMOVDQU        96(R11), Y14
-	VPADDQ         448(R11), Y14, Y14
-	VMOVDQU        Y0, 96(R11)
-	VMOVDQU        64(R11), Y0
-	VPADDQ         512(R11), Y0, Y0
-	VMOVDQU        Y13, 64(R11)
-	VMOVDQU        32(R11), Y13
-	VPADDQ         480(R11), Y13, Y13
-	VMOVDQU        Y9, 32(R11)
-	VPSRLQ         $0x1a, Y8, Y9
-	VPAND          Y8, Y1, Y8
-	VPADDQ         Y2, Y9, Y2
-	VPSRLQ         $0x19, Y5, Y9
-	VPAND          Y5, Y10, Y5
-	VPADDQ         Y7, Y9, Y7
-	VPSRLQ         $0x19, Y2, Y9
-	VPAND          Y2, Y10, Y2
-	VPADDQ         Y4, Y9, Y4
-	VPSRLQ         $0x1a, Y7, Y9
-	VPAND          Y7, Y1, Y7
-	VPADDQ         Y14, Y9, Y9
-	VPSRLQ         $0x1a, Y4, Y14
-	VPAND          Y4, Y1, Y4
-	VPADDQ         Y11, Y14, Y11
-	VPSRLQ         $0x19, Y9, Y14
-	VPAND          Y9, Y10, Y9
-	VPADDQ         Y0, Y14, Y0
-	VPSRLQ         $0x19, Y11, Y14
-	VPAND          Y11, Y10, Y11
-	VPADDQ         Y15, Y14, Y14
-	VPSRLQ         $0x1a, Y0, Y15
-	VPAND          Y0, Y1, Y0
-	VPADDQ         Y13, Y15, Y13
-	VPSRLQ         $0x1a, Y14, Y15
-	VPAND          Y14, Y1, Y14
-	VPADDQ         Y5, Y15, Y5
-	VPSRLQ         $0x19, Y13, Y15
-	VPAND          Y13, Y10, Y13
-	VPMULUDQ       constant13<>+0(SB), Y15, Y15
-	VPADDQ         Y8, Y15, Y8
-	VPSRLQ         $0x19, Y5, Y15
-	VPAND          Y5, Y10, Y5
-	VPADDQ         Y7, Y15, Y7
-	VPSRLQ         $0x1a, Y8, Y15
-	VPAND          Y8, Y1, Y8
-	VPADDQ         Y2, Y15, Y2
-	VPBROADCASTQ   1280(SI), Y15
-	VMOVDQU        Y13, 224(R11)
-	VPBROADCASTQ   1920(SI), Y13
-	VMOVDQU        Y9, 256(R11)
-	VMOVDQU        (R11), Y9
-	VBLENDVPD      Y9, Y13, Y15, Y13
-	VPAND          Y13, Y1, Y15
-	VPSRLQ         $0x1a, Y13, Y13
-	VMOVDQU        Y5, 288(R11)
-	VPBROADCASTQ   1408(SI), Y5
-	VMOVDQU        Y11, 320(R11)
-	VPBROADCASTQ   2048(SI), Y11
-	VBLENDVPD      Y9, Y11, Y5, Y5
-	VPAND          Y5, Y1, Y11
-	VPSRLQ         $0x1a, Y5, Y5
-	VMOVDQU        Y2, 352(R11)
-	VPBROADCASTQ   1536(SI), Y2
-	VMOVDQU        Y0, 384(R11)
-	VPBROADCASTQ   2176(SI), Y0
-	VBLENDVPD      Y9, Y0, Y2, Y0
-	VPAND          Y0, Y1, Y2
-	VPSRLQ         $0x1a, Y0, Y0
-	VMOVDQU        Y7, 416(R11)
-	VPBROADCASTQ   1664(SI), Y7
-	VMOVDQU        Y14, 448(R11)
-	VPBROADCASTQ   2304(SI), Y14
-	VBLENDVPD      Y9, Y14, Y7, Y7
-	VPAND          Y7, Y1, Y14
-	VPSRLQ         $0x1a, Y7, Y7
-	VMOVDQU        Y4, 480(R11)
-	VPBROADCASTQ   1792(SI), Y4
-	VMOVDQU        Y3, 512(R11)
-	VPBROADCASTQ   2432(SI), Y3
-	VBLENDVPD      Y9, Y3, Y4, Y3
-	VPAND          Y3, Y1, Y4
-	VPSRLQ         $0x1a, Y3, Y3
-	VMOVDQU        2240(AX), Y9
-	VMOVDQU        Y12, (R11)
-	VPAND          Y9, Y1, Y12
-	VPSRLQ         $0x1a, Y9, Y9
-	VMOVDQU        Y6, 544(R11)
-	VPMULUDQ       Y15, Y12, Y6
-	VMOVDQU        Y8, 608(R11)
-	VPMULUDQ       Y11, Y12, Y8
-	VPMULUDQ       Y2, Y12, Y10
-	VMOVDQU        Y3, 640(R11)
-	VPMULUDQ       Y14, Y12, Y3
-	VMOVDQU        Y12, 672(R11)
-	VPMULUDQ       Y4, Y12, Y12
-	VMOVDQU        Y7, 704(R11)
-	VMOVDQU        2304(AX), Y7
-	VMOVDQU        Y0, 736(R11)
-	VPAND          Y7, Y1, Y0
-	VPSRLQ         $0x1a, Y7, Y7
-	VMOVDQU        Y7, 768(R11)
-	VPMULUDQ       Y15, Y0, Y7
-	VPADDQ         Y8, Y7, Y7
-	VPMULUDQ       Y11, Y0, Y8
-	VPADDQ         Y10, Y8, Y8
-	VPMULUDQ       Y2, Y0, Y10
-	VPADDQ         Y3, Y10, Y3
-	VPMULUDQ       Y14, Y0, Y10
-	VPADDQ         Y12, Y10, Y10
-	VPMULUDQ       constant13<>+0(SB), Y0, Y12
-	VPMULUDQ       Y4, Y12, Y12
-	VPADDQ         Y6, Y12, Y6
-	VMOVDQU        2368(AX), Y12
-	VMOVDQU        Y0, 800(R11)
-	VPAND          Y12, Y1, Y0
-	VPSRLQ         $0x1a, Y12, Y12
-	VMOVDQU        Y12, 832(R11)
-	VPMULUDQ       Y15, Y0, Y12
-	VPADDQ         Y8, Y12, Y8
-	VPMULUDQ       Y11, Y0, Y12
-	VPADDQ         Y3, Y12, Y3
-	VPMULUDQ       Y2, Y0, Y12
-	VPADDQ         Y10, Y12, Y10
-	VPMULUDQ       constant13<>+0(SB), Y0, Y12
-	VMOVDQU        Y0, 864(R11)
-	VPMULUDQ       Y14, Y12, Y0
-	VPADDQ         Y6, Y0, Y0
-	VPMULUDQ       Y4, Y12, Y6
-	VPADDQ         Y7, Y6, Y6
-	VMOVDQU        2432(AX), Y7
-	VPAND          Y7, Y1, Y12
-	VPSRLQ         $0x1a, Y7, Y7
-	VMOVDQU        Y7, 896(R11)
-	VPMULUDQ       Y15, Y12, Y7
-	VPADDQ         Y3, Y7, Y3
-	VPMULUDQ       Y11, Y12, Y7
-	VPADDQ         Y10, Y7, Y7
-	VPMULUDQ       constant13<>+0(SB), Y12, Y10
-	VMOVDQU        Y12, 928(R11)
-	VPMULUDQ       Y2, Y10, Y12
-	VPADDQ         Y0, Y12, Y0
-	VPMULUDQ       Y14, Y10, Y12
-	VPADDQ         Y6, Y12, Y6
-	VPMULUDQ       Y4, Y10, Y10
-	VPADDQ         Y8, Y10, Y8
-	VMOVDQU        2496(AX), Y10
-	VPAND          Y10, Y1, Y12
-	VPSRLQ         $0x1a, Y10, Y10
-	VPMULUDQ       Y15, Y12, Y1
-	VPADDQ         Y7, Y1, Y1
-	VPMULUDQ       constant13<>+0(SB), Y12, Y7
-	VMOVDQU        Y1, 960(R11)
-	VPMULUDQ       Y11, Y7, Y1
-	VPADDQ         Y0, Y1, Y0
-	VPMULUDQ       Y2, Y7, Y1
-	VPADDQ         Y6, Y1, Y1
-	VPMULUDQ       Y14, Y7, Y6
-	VPADDQ         Y8, Y6, Y6
-	VPMULUDQ       Y4, Y7, Y7
-	VPADDQ         Y3, Y7, Y3
-	VPMULUDQ       Y13, Y9, Y7
-	VPMULUDQ       Y5, Y9, Y8
-	VMOVDQU        Y3, 992(R11)
-	VPMULUDQ       736(R11), Y9, Y3
-	VMOVDQU        Y6, 1024(R11)
-	VPMULUDQ       704(R11), Y9, Y6
-	VMOVDQU        Y1, 1056(R11)
-	VPMULUDQ       640(R11), Y9, Y1
-	VMOVDQU        Y0, 1088(R11)
-	VMOVDQU        768(R11), Y0
-	VMOVDQU        Y12, 1120(R11)
-	VPMULUDQ       Y0, Y13, Y12
-	VPADDQ         Y8, Y12, Y8
-	VPMULUDQ       Y5, Y0, Y12
-	VPADDQ         Y3, Y12, Y3
-	VPMULUDQ       736(R11), Y0, Y12
-	VPADDQ         Y6, Y12, Y6
-	VPMULUDQ       704(R11), Y0, Y12
-	VPADDQ         Y1, Y12, Y1
-	VPMULUDQ       constant13<>+0(SB), Y0, Y12
-	VPMULUDQ       640(R11), Y12, Y12
-	VPADDQ         Y7, Y12, Y7
-	VMOVDQU        832(R11), Y12
-	VPMULUDQ       Y12, Y13, Y0
-	VPADDQ         Y3, Y0, Y0
-	VPMULUDQ       Y5, Y12, Y3
-	VPADDQ         Y6, Y3, Y3
-	VPMULUDQ       736(R11), Y12, Y6
-	VPADDQ         Y1, Y6, Y1
-	VPMULUDQ       constant13<>+0(SB), Y12, Y6
-	VPMULUDQ       704(R11), Y6, Y12
-	VPADDQ         Y7, Y12, Y7
-	VPMULUDQ       640(R11), Y6, Y6
-	VPADDQ         Y8, Y6, Y6
-	VMOVDQU        896(R11), Y8
-	VPMULUDQ       Y8, Y13, Y12
-	VPADDQ         Y3, Y12, Y3
-	VPMULUDQ       Y5, Y8, Y12
-	VPADDQ         Y1, Y12, Y1
-	VPMULUDQ       constant13<>+0(SB), Y8, Y12
-	VPMULUDQ       736(R11), Y12, Y8
-	VPADDQ         Y7, Y8, Y7
-	VPMULUDQ       704(R11), Y12, Y8
-	VPADDQ         Y6, Y8, Y6
-	VPMULUDQ       640(R11), Y12, Y8
-	VPADDQ         Y0, Y8, Y0
-	VPMULUDQ       Y13, Y10, Y8
-	VPADDQ         Y1, Y8, Y1
-	VPMULUDQ       constant13<>+0(SB), Y10, Y8
-	VPMULUDQ       Y5, Y8, Y12
-	VPADDQ         Y7, Y12, Y7
-	VPMULUDQ       736(R11), Y8, Y12
-	VPADDQ         Y6, Y12, Y6
-	VPMULUDQ       704(R11), Y8, Y12
-	VPADDQ         Y0, Y12, Y0
-	VPMULUDQ       640(R11), Y8, Y8
-	VPADDQ         Y3, Y8, Y3
-	VPADDQ         Y15, Y13, Y8
-	VPADDQ         Y11, Y5, Y5
-	VPADDQ         736(R11), Y2, Y2
-	VPADDQ         704(R11), Y14, Y11
-	VPADDQ         640(R11), Y4, Y4
-	VPADDQ         672(R11), Y9, Y9
-	VPMULUDQ       Y8, Y9, Y12
-	VPMULUDQ       Y5, Y9, Y13
-	VPMULUDQ       Y2, Y9, Y14
-	VPMULUDQ       Y11, Y9, Y15
-	VPMULUDQ       Y4, Y9, Y9
-	VMOVDQU        Y3, 640(R11)
-	VMOVDQU        768(R11), Y3
-	VPADDQ         800(R11), Y3, Y3
-	VMOVDQU        Y0, 672(R11)
-	VPMULUDQ       Y8, Y3, Y0
-	VPADDQ         Y13, Y0, Y0
-	VPMULUDQ       Y5, Y3, Y13
-	VPADDQ         Y14, Y13, Y13
-	VPMULUDQ       Y2, Y3, Y14
-	VPADDQ         Y15, Y14, Y14
-	VPMULUDQ       Y11, Y3, Y15
-	VPADDQ         Y9, Y15, Y9
-	VPMULUDQ       constant13<>+0(SB), Y3, Y3
-	VPMULUDQ       Y4, Y3, Y3
-	VPADDQ         Y12, Y3, Y3
-	VMOVDQU        832(R11), Y12
-	VPADDQ         864(R11), Y12, Y12
-	VPMULUDQ       Y8, Y12, Y15
-	VPADDQ         Y13, Y15, Y13
-	VPMULUDQ       Y5, Y12, Y15
-	VPADDQ         Y14, Y15, Y14
-	VPMULUDQ       Y2, Y12, Y15
-	VPADDQ         Y9, Y15, Y9
-	VPMULUDQ       constant13<>+0(SB), Y12, Y12
-	VPMULUDQ       Y11, Y12, Y15
-	VPADDQ         Y3, Y15, Y3
-	VPMULUDQ       Y4, Y12, Y12
-	VPADDQ         Y0, Y12, Y0
-	VMOVDQU        896(R11), Y12
-	VPADDQ         928(R11), Y12, Y12
-	VPMULUDQ       Y8, Y12, Y15
-	VPADDQ         Y14, Y15, Y14
-	VPMULUDQ       Y5, Y12, Y15
-	VPADDQ         Y9, Y15, Y9
-	VPMULUDQ       constant13<>+0(SB), Y12, Y12
-	VPMULUDQ       Y2, Y12, Y15
-	VPADDQ         Y3, Y15, Y3
-	VPMULUDQ       Y11, Y12, Y15
-	VPADDQ         Y0, Y15, Y0
-	VPMULUDQ       Y4, Y12, Y12
-	VPADDQ         Y13, Y12, Y12
-	VPADDQ         1120(R11), Y10, Y10
-	VPMULUDQ       Y8, Y10, Y8
-	VPADDQ         Y9, Y8, Y8
-	VPMULUDQ       constant13<>+0(SB), Y10, Y9
-	VPMULUDQ       Y5, Y9, Y5
-	VPADDQ         Y3, Y5, Y3
-	VPMULUDQ       Y2, Y9, Y2
-	VPADDQ         Y0, Y2, Y0
-	VPMULUDQ       Y11, Y9, Y2
-	VPADDQ         Y12, Y2, Y2
-	VPMULUDQ       Y4, Y9, Y4
-	VPADDQ         Y14, Y4, Y4
-	VPADDQ         Y1, Y1, Y5
-	VPADDQ         1088(R11), Y5, Y9
-	VPADDQ         Y5, Y5, Y10
-	VPADDQ         Y9, Y10, Y9
-	VPSLLQ         $0x04, Y5, Y5
-	VPADDQ         Y9, Y5, Y5
-	VPADDQ         1088(R11), Y7, Y9
-	VPSUBQ         Y9, Y3, Y3
-	VPADDQ         Y7, Y7, Y7
-	VMOVDQU        1056(R11), Y9
-	VPADDQ         Y9, Y7, Y7
-	VPADDQ         Y9, Y6, Y9
-	VPSUBQ         Y9, Y0, Y0
-	VPADDQ         Y6, Y6, Y6
-	VMOVDQU        1024(R11), Y9
-	VPADDQ         Y9, Y6, Y6
-	VMOVDQU        672(R11), Y10
-	VPADDQ         Y10, Y9, Y9
-	VPSUBQ         Y9, Y2, Y2
-	VPADDQ         Y10, Y10, Y9
-	VMOVDQU        992(R11), Y10
-	VPADDQ         Y10, Y9, Y9
-	VMOVDQU        640(R11), Y11
-	VPADDQ         Y11, Y10, Y10
-	VPSUBQ         Y10, Y4, Y4
-	VPADDQ         Y11, Y11, Y10
-	VMOVDQU        960(R11), Y11
-	VPADDQ         Y11, Y10, Y10
-	VPADDQ         Y11, Y1, Y1
-	VPSUBQ         Y1, Y8, Y1
-	VMOVDQU        1920(AX), Y8
-	VMOVDQU        constant3ffffff<>+0(SB), Y11
-	VPAND          Y11, Y8, Y12
-	VPSRLQ         $0x1a, Y8, Y8
-	VMOVDQU        1984(AX), Y13
-	VPAND          Y13, Y11, Y14
-	VPSRLQ         $0x1a, Y13, Y13
-	VMOVDQU        2048(AX), Y15
-	VMOVDQU        Y1, 640(R11)
-	VPAND          Y15, Y11, Y1
-	VPSRLQ         $0x1a, Y15, Y15
-	VMOVDQU        Y10, 672(R11)
-	VMOVDQU        2112(AX), Y10
-	VMOVDQU        Y4, 704(R11)
-	VPAND          Y10, Y11, Y4
-	VPSRLQ         $0x1a, Y10, Y10
-	VMOVDQU        Y9, 736(R11)
-	VMOVDQU        2176(AX), Y9
-	VPAND          Y9, Y11, Y11
-	VPSRLQ         $0x1a, Y9, Y9
-	VPADDQ         Y12, Y12, Y12
-	VPADDQ         Y8, Y8, Y8
-	VPADDQ         Y14, Y14, Y14
-	VPADDQ         Y13, Y13, Y13
-	VPADDQ         Y1, Y1, Y1
-	VPADDQ         Y15, Y15, Y15
-	VPADDQ         Y4, Y4, Y4
-	VPADDQ         Y10, Y10, Y10
-	VPADDQ         Y11, Y11, Y11
-	VPADDQ         Y9, Y9, Y9
-	VMOVDQU        Y12, 768(R11)
-	VPADDQ         constant1fffff6800000000<>+0(SB), Y12, Y12
-	VPSUBQ         Y5, Y12, Y12
-	VMOVDQU        Y5, 800(R11)
-	VMOVDQU        constantffffff800000000<>+0(SB), Y5
-	VMOVDQU        Y8, 832(R11)
-	VPADDQ         Y5, Y8, Y8
-	VPSUBQ         Y3, Y8, Y8
-	VMOVDQU        Y3, 864(R11)
-	VMOVDQU        constant1ffffff800000000<>+0(SB), Y3
-	VMOVDQU        Y14, 896(R11)
-	VPADDQ         Y3, Y14, Y14
-	VPSUBQ         Y7, Y14, Y14
-	VMOVDQU        Y13, 928(R11)
-	VPADDQ         Y5, Y13, Y13
-	VPSUBQ         Y0, Y13, Y13
-	VMOVDQU        Y1, 960(R11)
-	VPADDQ         Y3, Y1, Y1
-	VPSUBQ         Y6, Y1, Y1
-	VMOVDQU        Y15, 992(R11)
-	VPADDQ         Y5, Y15, Y15
-	VPSUBQ         Y2, Y15, Y15
-	VMOVDQU        Y4, 1024(R11)
-	VPADDQ         Y3, Y4, Y4
-	VPSUBQ         736(R11), Y4, Y4
-	VMOVDQU        Y10, 1056(R11)
-	VPADDQ         Y5, Y10, Y10
-	VPSUBQ         704(R11), Y10, Y10
-	VPADDQ         Y3, Y11, Y3
-	VPSUBQ         672(R11), Y3, Y3
-	VPADDQ         Y5, Y9, Y5
-	VPSUBQ         640(R11), Y5, Y5
-	VMOVDQU        Y9, 1088(R11)
-	VPSRLQ         $0x1a, Y12, Y9
-	VPAND          constant3ffffff<>+0(SB), Y12, Y12
-	VPADDQ         Y8, Y9, Y8
-	VPSRLQ         $0x19, Y15, Y9
-	VMOVDQU        Y11, 1120(R11)
-	VMOVDQU        constant1ffffff<>+0(SB), Y11
-	VPAND          Y11, Y15, Y15
-	VPADDQ         Y4, Y9, Y4
-	VPSRLQ         $0x19, Y8, Y9
-	VPAND          Y8, Y11, Y8
-	VPADDQ         Y14, Y9, Y9
-	VPSRLQ         $0x1a, Y4, Y14
-	VMOVDQU        Y2, 1152(R11)
-	VMOVDQU        constant3ffffff<>+0(SB), Y2
-	VPAND          Y2, Y4, Y4
-	VPADDQ         Y10, Y14, Y10
-	VPSRLQ         $0x1a, Y9, Y14
-	VPAND          Y9, Y2, Y9
-	VPADDQ         Y13, Y14, Y13
-	VPSRLQ         $0x19, Y10, Y14
-	VPAND          Y10, Y11, Y10
-	VPADDQ         Y3, Y14, Y3
-	VPSRLQ         $0x19, Y13, Y14
-	VPAND          Y13, Y11, Y13
-	VPADDQ         Y1, Y14, Y1
-	VPSRLQ         $0x1a, Y3, Y14
-	VPAND          Y3, Y2, Y3
-	VPADDQ         Y5, Y14, Y5
-	VPSRLQ         $0x1a, Y1, Y14
-	VPAND          Y1, Y2, Y1
-	VPADDQ         Y15, Y14, Y14
-	VPSRLQ         $0x19, Y5, Y15
-	VPAND          Y5, Y11, Y5
-	VPADDQ         Y12, Y15, Y12
-	VMOVDQU        Y5, 1184(R11)
-	VPADDQ         Y15, Y15, Y5
-	VPADDQ         Y12, Y5, Y5
-	VPSLLQ         $0x04, Y15, Y12
-	VPADDQ         Y5, Y12, Y5
-	VPSRLQ         $0x19, Y14, Y12
-	VPAND          Y14, Y11, Y14
-	VPADDQ         Y4, Y12, Y4
-	VPSRLQ         $0x1a, Y5, Y12
-	VPAND          Y5, Y2, Y5
-	VPADDQ         Y8, Y12, Y8
-	VMOVDQU        800(R11), Y12
-	VPADDQ         768(R11), Y12, Y12
-	VMOVDQU        864(R11), Y15
-	VPADDQ         832(R11), Y15, Y15
-	VPADDQ         896(R11), Y7, Y7
-	VPADDQ         928(R11), Y0, Y0
-	VPADDQ         960(R11), Y6, Y6
-	VMOVDQU        Y10, 768(R11)
-	VMOVDQU        1152(R11), Y10
-	VPADDQ         992(R11), Y10, Y10
-	VMOVDQU        Y14, 800(R11)
-	VMOVDQU        736(R11), Y14
-	VPADDQ         1024(R11), Y14, Y14
-	VMOVDQU        Y13, 736(R11)
-	VMOVDQU        704(R11), Y13
-	VPADDQ         1056(R11), Y13, Y13
-	VMOVDQU        Y8, 704(R11)
-	VMOVDQU        672(R11), Y8
-	VPADDQ         1120(R11), Y8, Y8
-	VMOVDQU        Y3, 672(R11)
-	VMOVDQU        640(R11), Y3
-	VPADDQ         1088(R11), Y3, Y3
-	VMOVDQU        Y4, 640(R11)
-	VPSRLQ         $0x1a, Y12, Y4
-	VPAND          Y12, Y2, Y12
-	VPADDQ         Y15, Y4, Y4
-	VPSRLQ         $0x19, Y10, Y15
-	VPAND          Y10, Y11, Y10
-	VPADDQ         Y14, Y15, Y14
-	VPSRLQ         $0x19, Y4, Y15
-	VPAND          Y4, Y11, Y4
-	VPADDQ         Y7, Y15, Y7
-	VPSRLQ         $0x1a, Y14, Y15
-	VPAND          Y14, Y2, Y14
-	VPADDQ         Y13, Y15, Y13
-	VPSRLQ         $0x1a, Y7, Y15
-	VPAND          Y7, Y2, Y7
-	VPADDQ         Y0, Y15, Y0
-	VPSRLQ         $0x19, Y13, Y15
-	VPAND          Y13, Y11, Y13
-	VPADDQ         Y8, Y15, Y8
-	VPSRLQ         $0x19, Y0, Y15
-	VPAND          Y0, Y11, Y0
-	VPADDQ         Y6, Y15, Y6
-	VPSRLQ         $0x1a, Y8, Y15
-	VPAND          Y8, Y2, Y8
-	VPADDQ         Y3, Y15, Y3
-	VPSRLQ         $0x1a, Y6, Y15
-	VPAND          Y6, Y2, Y6
-	VPADDQ         Y10, Y15, Y10
-	VPSRLQ         $0x19, Y3, Y15
-	VPAND          Y3, Y11, Y3
-	VPMULUDQ       constant13<>+0(SB), Y15, Y15
-	VPADDQ         Y12, Y15, Y12
-	VPSRLQ         $0x19, Y10, Y15
-	VPAND          Y10, Y11, Y10
-	VPADDQ         Y14, Y15, Y14
-	VPSRLQ         $0x1a, Y12, Y15
-	VPAND          Y12, Y2, Y2
-	VPADDQ         Y4, Y15, Y4
-	VMOVDQU        608(R11), Y12
-	VPMULUDQ       544(R11), Y12, Y15
-	VMOVDQU        Y1, 832(R11)
-	VPMULUDQ       (R11), Y12, Y1
-	VMOVDQU        Y9, 864(R11)
-	VPMULUDQ       512(R11), Y12, Y9
-	VMOVDQU        Y5, 896(R11)
-	VPMULUDQ       32(R11), Y12, Y5
-	VMOVDQU        Y3, 928(R11)
-	VPMULUDQ       64(R11), Y12, Y3
-	VMOVDQU        Y13, 960(R11)
-	VMOVDQU        480(R11), Y13
-	VMOVDQU        Y10, 992(R11)
-	VPMULUDQ       544(R11), Y13, Y10
-	VPADDQ         Y1, Y10, Y1
-	VPMULUDQ       (R11), Y13, Y10
-	VPADDQ         Y9, Y10, Y9
-	VPMULUDQ       512(R11), Y13, Y10
-	VPADDQ         Y5, Y10, Y5
-	VPMULUDQ       32(R11), Y13, Y10
-	VPADDQ         Y3, Y10, Y3
-	VPMULUDQ       constant13<>+0(SB), Y13, Y10
-	VMOVDQU        Y0, 1024(R11)
-	VPMULUDQ       64(R11), Y10, Y0
-	VPADDQ         Y15, Y0, Y0
-	VMOVDQU        448(R11), Y15
-	VMOVDQU        Y4, 1056(R11)
-	VPMULUDQ       544(R11), Y15, Y4
-	VPADDQ         Y9, Y4, Y4
-	VPMULUDQ       (R11), Y15, Y9
-	VPADDQ         Y5, Y9, Y5
-	VPMULUDQ       512(R11), Y15, Y9
-	VPADDQ         Y3, Y9, Y3
-	VPMULUDQ       constant13<>+0(SB), Y15, Y9
-	VMOVDQU        Y10, 1088(R11)
-	VPMULUDQ       32(R11), Y9, Y10
-	VPADDQ         Y0, Y10, Y0
-	VPMULUDQ       64(R11), Y9, Y10
-	VPADDQ         Y1, Y10, Y1
-	VMOVDQU        416(R11), Y10
-	VMOVDQU        Y9, 1120(R11)
-	VPMULUDQ       544(R11), Y10, Y9
-	VPADDQ         Y5, Y9, Y5
-	VPMULUDQ       (R11), Y10, Y9
-	VPADDQ         Y3, Y9, Y3
-	VPMULUDQ       constant13<>+0(SB), Y10, Y9
-	VMOVDQU        Y8, 1152(R11)
-	VPMULUDQ       512(R11), Y9, Y8
-	VPADDQ         Y0, Y8, Y0
-	VPMULUDQ       32(R11), Y9, Y8
-	VPADDQ         Y1, Y8, Y1
-	VPMULUDQ       64(R11), Y9, Y8
-	VPADDQ         Y4, Y8, Y4
-	VMOVDQU        384(R11), Y8
-	VMOVDQU        Y9, 1216(R11)
-	VPMULUDQ       544(R11), Y8, Y9
-	VPADDQ         Y3, Y9, Y3
-	VPMULUDQ       constant13<>+0(SB), Y8, Y9
-	VMOVDQU        Y14, 1248(R11)
-	VPMULUDQ       (R11), Y9, Y14
-	VPADDQ         Y0, Y14, Y0
-	VPMULUDQ       512(R11), Y9, Y14
-	VPADDQ         Y1, Y14, Y1
-	VPMULUDQ       32(R11), Y9, Y14
-	VPADDQ         Y4, Y14, Y4
-	VPMULUDQ       64(R11), Y9, Y14
-	VPADDQ         Y5, Y14, Y5
-	VMOVDQU        352(R11), Y14
-	VMOVDQU        Y9, 1280(R11)
-	VPMULUDQ       96(R11), Y14, Y9
-	VMOVDQU        Y6, 1312(R11)
-	VPMULUDQ       128(R11), Y14, Y6
-	VMOVDQU        Y7, 1344(R11)
-	VPMULUDQ       160(R11), Y14, Y7
-	VMOVDQU        Y2, 1376(R11)
-	VPMULUDQ       192(R11), Y14, Y2
-	VPMULUDQ       576(R11), Y14, Y11
-	VMOVDQU        Y3, 1408(R11)
-	VMOVDQU        320(R11), Y3
-	VMOVDQU        Y5, 1440(R11)
-	VPMULUDQ       96(R11), Y3, Y5
-	VPADDQ         Y6, Y5, Y5
-	VPMULUDQ       128(R11), Y3, Y6
-	VPADDQ         Y7, Y6, Y6
-	VPMULUDQ       160(R11), Y3, Y7
-	VPADDQ         Y2, Y7, Y2
-	VPMULUDQ       192(R11), Y3, Y7
-	VPADDQ         Y11, Y7, Y7
-	VPMULUDQ       constant13<>+0(SB), Y3, Y11
-	VMOVDQU        Y11, 1472(R11)
-	VPMULUDQ       576(R11), Y11, Y11
-	VPADDQ         Y9, Y11, Y9
-	VMOVDQU        288(R11), Y11
-	VMOVDQU        Y4, 1504(R11)
-	VPMULUDQ       96(R11), Y11, Y4
+	VMOVAPD        Y7, Y9
+	VFMADD231PD    Y4, Y3, Y9
+	VSUBPD         Y15, Y9, Y10
+	VFMSUB231PD    Y4, Y3, Y10
+	VPADDQ         Y6, Y10, Y4
+	VPADDQ         320(R11), Y4, Y6
+	VPADDQ         Y4, Y4, Y10
+	VPADDQ         Y6, Y10, Y6
+	VPSLLQ         $0x04, Y4, Y4
 	VPADDQ         Y6, Y4, Y4
-	VPMULUDQ       128(R11), Y11, Y6
-	VPADDQ         Y2, Y6, Y2
-	VPMULUDQ       160(R11), Y11, Y6
-	VPADDQ         Y7, Y6, Y6
-	VPMULUDQ       constant13<>+0(SB), Y11, Y7
-	VMOVDQU        Y1, 1536(R11)
-	VPMULUDQ       192(R11), Y7, Y1
-	VPADDQ         Y9, Y1, Y1
-	VPMULUDQ       576(R11), Y7, Y9
-	VPADDQ         Y5, Y9, Y5
-	VMOVDQU        256(R11), Y9
-	VMOVDQU        Y7, 1568(R11)
-	VPMULUDQ       96(R11), Y9, Y7
-	VPADDQ         Y2, Y7, Y2
-	VPMULUDQ       128(R11), Y9, Y7
-	VPADDQ         Y6, Y7, Y6
-	VPMULUDQ       constant13<>+0(SB), Y9, Y7
-	VMOVDQU        Y0, 1600(R11)
-	VPMULUDQ       160(R11), Y7, Y0
-	VPADDQ         Y1, Y0, Y0
-	VPMULUDQ       192(R11), Y7, Y1
-	VPADDQ         Y5, Y1, Y1
-	VPMULUDQ       576(R11), Y7, Y5
-	VPADDQ         Y4, Y5, Y4
-	VMOVDQU        224(R11), Y5
-	VMOVDQU        Y7, 1632(R11)
-	VPMULUDQ       96(R11), Y5, Y7
-	VPADDQ         Y6, Y7, Y6
-	VPMULUDQ       constant13<>+0(SB), Y5, Y7
-	VMOVDQU        Y6, 1664(R11)
-	VPMULUDQ       128(R11), Y7, Y6
+	VPADDQ         Y0, Y9, Y0
+	VPADDQ         Y9, Y9, Y6
 	VPADDQ         Y0, Y6, Y0
-	VPMULUDQ       160(R11), Y7, Y6
-	VPADDQ         Y1, Y6, Y1
-	VPMULUDQ       192(R11), Y7, Y6
-	VPADDQ         Y4, Y6, Y4
-	VPMULUDQ       576(R11), Y7, Y6
-	VPADDQ         Y2, Y6, Y2
-	VMOVDQU        544(R11), Y6
-	VPADDQ         96(R11), Y6, Y6
-	VMOVDQU        Y7, 1696(R11)
-	VMOVDQU        (R11), Y7
-	VPADDQ         128(R11), Y7, Y7
-	VMOVDQU        Y2, 1728(R11)
-	VMOVDQU        512(R11), Y2
-	VPADDQ         160(R11), Y2, Y2
-	VMOVDQU        Y4, 1760(R11)
-	VMOVDQU        32(R11), Y4
-	VPADDQ         192(R11), Y4, Y4
-	VMOVDQU        Y1, 1792(R11)
-	VMOVDQU        64(R11), Y1
-	VPADDQ         576(R11), Y1, Y1
-	VPADDQ         Y12, Y14, Y14
-	VPMULUDQ       Y6, Y14, Y12
-	VMOVDQU        Y0, 1824(R11)
-	VPMULUDQ       Y7, Y14, Y0
-	VPMULUDQ       Y2, Y14, Y5
-	VPMULUDQ       Y4, Y14, Y8
-	VMOVDQU        Y14, 1856(R11)
-	VPMULUDQ       Y1, Y14, Y14
-	VPADDQ         Y13, Y3, Y3
-	VPMULUDQ       Y6, Y3, Y13
+	VPSLLQ         $0x04, Y9, Y6
+	VPADDQ         Y0, Y6, Y0
+	VMOVDQU        256(R11), Y6
+	VPSUBQ         Y1, Y6, Y9
+	VMOVDQU        224(R11), Y10
+	VPSUBQ         Y2, Y10, Y11
+	VMOVDQU        160(R11), Y14
+	VPSUBQ         Y8, Y14, Y3
+	VMOVDQU        96(R11), Y5
+	VPSUBQ         Y4, Y5, Y12
+	VMOVDQU        32(R11), Y13
+	VPSUBQ         Y0, Y13, Y15
+	VPADDQ         constant3fffffffffff680<>+0(SB), Y9, Y9
+	VMOVDQU        constant3ffffffffffff80<>+0(SB), Y7
+	VPADDQ         Y7, Y11, Y11
+	VPADDQ         Y7, Y3, Y3
+	VPADDQ         Y7, Y12, Y12
+	VPADDQ         Y7, Y15, Y7
+	VMOVDQU        constant7ffffffffffff<>+0(SB), Y15
+	VMOVDQU        Y0, (R11)
+	VPAND          Y15, Y9, Y0
+	VPSRLQ         $0x33, Y7, Y13
+	VPMULUDQ       constant13<>+0(SB), Y13, Y13
 	VPADDQ         Y0, Y13, Y0
-	VPMULUDQ       Y7, Y3, Y13
-	VPADDQ         Y5, Y13, Y5
-	VPMULUDQ       Y2, Y3, Y13
-	VPADDQ         Y8, Y13, Y8
-	VPMULUDQ       Y4, Y3, Y13
-	VPADDQ         Y14, Y13, Y13
-	VPMULUDQ       constant13<>+0(SB), Y3, Y14
-	VMOVDQU        Y14, 1888(R11)
-	VPMULUDQ       Y1, Y14, Y14
-	VPADDQ         Y12, Y14, Y12
-	VPADDQ         Y15, Y11, Y14
-	VMOVDQU        Y3, 1920(R11)
-	VPMULUDQ       Y6, Y14, Y3
-	VPADDQ         Y5, Y3, Y3
-	VPMULUDQ       Y7, Y14, Y5
-	VPADDQ         Y8, Y5, Y5
-	VPMULUDQ       Y2, Y14, Y8
-	VPADDQ         Y13, Y8, Y8
-	VPMULUDQ       constant13<>+0(SB), Y14, Y13
-	VMOVDQU        Y14, 1952(R11)
-	VPMULUDQ       Y4, Y13, Y14
-	VPADDQ         Y12, Y14, Y12
-	VPMULUDQ       Y1, Y13, Y14
-	VPADDQ         Y0, Y14, Y0
-	VPADDQ         Y10, Y9, Y14
-	VMOVDQU        Y13, 1984(R11)
-	VPMULUDQ       Y6, Y14, Y13
-	VPADDQ         Y5, Y13, Y5
-	VPMULUDQ       Y7, Y14, Y13
-	VPADDQ         Y8, Y13, Y8
-	VPMULUDQ       constant13<>+0(SB), Y14, Y13
-	VMOVDQU        Y14, 2016(R11)
-	VPMULUDQ       Y2, Y13, Y14
-	VPADDQ         Y12, Y14, Y12
-	VPMULUDQ       Y4, Y13, Y14
-	VPADDQ         Y0, Y14, Y0
-	VPMULUDQ       Y1, Y13, Y14
-	VPADDQ         Y3, Y14, Y3
-	VMOVDQU        384(R11), Y14
-	VMOVDQU        Y13, 2048(R11)
-	VPADDQ         224(R11), Y14, Y13
-	VMOVDQU        Y6, 2080(R11)
-	VPMULUDQ       Y6, Y13, Y6
-	VPADDQ         Y8, Y6, Y6
-	VPMULUDQ       constant13<>+0(SB), Y13, Y8
-	VMOVDQU        Y7, 2112(R11)
-	VPMULUDQ       Y7, Y8, Y7
-	VPADDQ         Y12, Y7, Y7
-	VPMULUDQ       Y2, Y8, Y12
-	VPADDQ         Y0, Y12, Y0
-	VPMULUDQ       Y4, Y8, Y12
-	VPADDQ         Y3, Y12, Y3
-	VPMULUDQ       Y1, Y8, Y12
-	VPADDQ         Y5, Y12, Y5
-	VMOVDQU        1664(R11), Y12
-	VMOVDQU        Y1, 2144(R11)
-	VPADDQ         Y12, Y12, Y1
-	VMOVDQU        Y4, 2176(R11)
-	VPADDQ         1600(R11), Y1, Y4
-	VMOVDQU        Y2, 2208(R11)
-	VPADDQ         Y1, Y1, Y2
-	VPADDQ         Y4, Y2, Y2
-	VPSLLQ         $0x04, Y1, Y1
-	VPADDQ         Y2, Y1, Y1
-	VMOVDQU        1824(R11), Y2
-	VPADDQ         1600(R11), Y2, Y4
-	VPSUBQ         Y4, Y7, Y4
-	VPADDQ         Y2, Y2, Y2
-	VMOVDQU        1536(R11), Y7
-	VPADDQ         Y7, Y2, Y2
-	VMOVDQU        Y8, 1600(R11)
-	VMOVDQU        1792(R11), Y8
-	VPADDQ         Y8, Y7, Y7
-	VPSUBQ         Y7, Y0, Y0
-	VPADDQ         Y8, Y8, Y7
-	VMOVDQU        1504(R11), Y8
-	VPADDQ         Y8, Y7, Y7
-	VMOVDQU        Y13, 1536(R11)
-	VMOVDQU        1760(R11), Y13
-	VPADDQ         Y13, Y8, Y8
-	VPSUBQ         Y8, Y3, Y3
-	VPADDQ         Y13, Y13, Y8
-	VMOVDQU        1440(R11), Y13
-	VPADDQ         Y13, Y8, Y8
-	VMOVDQU        1728(R11), Y9
-	VPADDQ         Y9, Y13, Y13
-	VPSUBQ         Y13, Y5, Y5
-	VPADDQ         Y9, Y9, Y9
-	VMOVDQU        1408(R11), Y13
-	VPADDQ         Y13, Y9, Y9
-	VPADDQ         Y13, Y12, Y12
-	VPSUBQ         Y12, Y6, Y6
-	VPAND          constant1ffffff<>+0(SB), Y4, Y12
-	VPSLLQ         $0x1a, Y12, Y12
-	VPADDQ         Y1, Y12, Y1
-	VPSRLQ         $0x19, Y6, Y12
-	VPMULUDQ       constant13<>+0(SB), Y12, Y12
-	VPADDQ         Y1, Y12, Y1
-	VPAND          constant1ffffff<>+0(SB), Y0, Y12
-	VPSLLQ         $0x1a, Y12, Y12
-	VPADDQ         Y2, Y12, Y2
-	VPSRLQ         $0x19, Y4, Y4
-	VPADDQ         Y2, Y4, Y2
-	VPAND          constant1ffffff<>+0(SB), Y3, Y4
-	VPSLLQ         $0x1a, Y4, Y4
-	VPADDQ         Y7, Y4, Y4
-	VPSRLQ         $0x19, Y0, Y0
-	VPADDQ         Y4, Y0, Y0
-	VPAND          constant1ffffff<>+0(SB), Y5, Y4
-	VPSLLQ         $0x1a, Y4, Y4
-	VPADDQ         Y8, Y4, Y4
-	VPSRLQ         $0x19, Y3, Y3
-	VPADDQ         Y4, Y3, Y3
-	VPAND          constant1ffffff<>+0(SB), Y6, Y4
-	VPSLLQ         $0x1a, Y4, Y4
-	VPADDQ         Y9, Y4, Y4
-	VPSRLQ         $0x19, Y5, Y5
-	VPADDQ         Y4, Y5, Y4
-	VMOVDQU        constant7ffffffffffff<>+0(SB), Y5
-	VPAND          Y5, Y1, Y6
-	VPSRLQ         $0x33, Y4, Y7
-	VPMULUDQ       constant13<>+0(SB), Y7, Y7
-	VPADDQ         Y6, Y7, Y6
-	VPAND          Y2, Y5, Y7
-	VPSRLQ         $0x33, Y1, Y1
-	VPADDQ         Y7, Y1, Y1
-	VPAND          Y0, Y5, Y7
-	VPSRLQ         $0x33, Y2, Y2
-	VPADDQ         Y7, Y2, Y2
-	VPAND          Y3, Y5, Y7
-	VPSRLQ         $0x33, Y0, Y0
-	VPADDQ         Y7, Y0, Y0
-	VPAND          Y4, Y5, Y4
-	VPSRLQ         $0x33, Y3, Y3
-	VPADDQ         Y4, Y3, Y3
-	VMOVDQU        Y6, 2240(AX)
-	VMOVDQU        Y1, 2304(AX)
-	VMOVDQU        Y2, 2368(AX)
-	VMOVDQU        Y0, 2432(AX)
-	VMOVDQU        Y3, 2496(AX)
-	VMOVDQU        608(R11), Y0
-	VPMULUDQ       1376(R11), Y0, Y1
-	VPMULUDQ       1344(R11), Y0, Y2
-	VPMULUDQ       1312(R11), Y0, Y3
-	VPMULUDQ       1248(R11), Y0, Y4
-	VPMULUDQ       1152(R11), Y0, Y0
-	VMOVDQU        480(R11), Y6
-	VPMULUDQ       1376(R11), Y6, Y7
-	VPADDQ         Y2, Y7, Y2
-	VPMULUDQ       1344(R11), Y6, Y7
-	VPADDQ         Y3, Y7, Y3
-	VPMULUDQ       1312(R11), Y6, Y7
-	VPADDQ         Y4, Y7, Y4
-	VPMULUDQ       1248(R11), Y6, Y6
-	VPADDQ         Y0, Y6, Y0
-	VMOVDQU        1152(R11), Y6
-	VPMULUDQ       1088(R11), Y6, Y7
-	VPADDQ         Y1, Y7, Y1
-	VPMULUDQ       1376(R11), Y15, Y7
-	VPADDQ         Y3, Y7, Y3
-	VPMULUDQ       1344(R11), Y15, Y7
-	VPADDQ         Y4, Y7, Y4
-	VPMULUDQ       1312(R11), Y15, Y7
-	VPADDQ         Y0, Y7, Y0
-	VMOVDQU        1120(R11), Y7
-	VPMULUDQ       1248(R11), Y7, Y8
-	VPADDQ         Y1, Y8, Y1
-	VPMULUDQ       Y6, Y7, Y7
-	VPADDQ         Y2, Y7, Y2
-	VPMULUDQ       1376(R11), Y10, Y7
-	VPADDQ         Y4, Y7, Y4
-	VPMULUDQ       1344(R11), Y10, Y7
-	VPADDQ         Y0, Y7, Y0
-	VMOVDQU        1216(R11), Y7
-	VPMULUDQ       1312(R11), Y7, Y8
-	VPADDQ         Y1, Y8, Y1
-	VPMULUDQ       1248(R11), Y7, Y8
-	VPADDQ         Y2, Y8, Y2
-	VPMULUDQ       Y6, Y7, Y7
-	VPADDQ         Y3, Y7, Y3
-	VPMULUDQ       1376(R11), Y14, Y7
-	VPADDQ         Y0, Y7, Y0
-	VMOVDQU        1280(R11), Y7
-	VPMULUDQ       1344(R11), Y7, Y8
-	VPADDQ         Y1, Y8, Y1
-	VPMULUDQ       1312(R11), Y7, Y8
-	VPADDQ         Y2, Y8, Y2
-	VPMULUDQ       1248(R11), Y7, Y8
-	VPADDQ         Y3, Y8, Y3
-	VPMULUDQ       Y6, Y7, Y7
-	VPADDQ         Y4, Y7, Y4
-	VMOVDQU        352(R11), Y7
-	VPMULUDQ       1056(R11), Y7, Y8
-	VPMULUDQ       1024(R11), Y7, Y9
-	VPMULUDQ       992(R11), Y7, Y10
-	VPMULUDQ       960(R11), Y7, Y12
-	VPMULUDQ       928(R11), Y7, Y7
-	VMOVDQU        320(R11), Y13
-	VPMULUDQ       1056(R11), Y13, Y14
-	VPADDQ         Y9, Y14, Y9
-	VPMULUDQ       1024(R11), Y13, Y14
-	VPADDQ         Y10, Y14, Y10
-	VPMULUDQ       992(R11), Y13, Y14
-	VPADDQ         Y12, Y14, Y12
-	VPMULUDQ       960(R11), Y13, Y13
-	VPADDQ         Y7, Y13, Y7
-	VMOVDQU        928(R11), Y13
-	VPMULUDQ       1472(R11), Y13, Y14
-	VPADDQ         Y8, Y14, Y8
-	VPMULUDQ       1056(R11), Y11, Y14
-	VPADDQ         Y10, Y14, Y10
-	VPMULUDQ       1024(R11), Y11, Y14
-	VPADDQ         Y12, Y14, Y12
-	VPMULUDQ       992(R11), Y11, Y11
-	VPADDQ         Y7, Y11, Y7
-	VMOVDQU        1568(R11), Y11
-	VPMULUDQ       960(R11), Y11, Y14
-	VPADDQ         Y8, Y14, Y8
-	VPMULUDQ       Y13, Y11, Y11
-	VPADDQ         Y9, Y11, Y9
-	VMOVDQU        256(R11), Y11
-	VPMULUDQ       1056(R11), Y11, Y14
-	VPADDQ         Y12, Y14, Y12
-	VPMULUDQ       1024(R11), Y11, Y11
-	VPADDQ         Y7, Y11, Y7
-	VMOVDQU        1632(R11), Y11
-	VPMULUDQ       992(R11), Y11, Y14
-	VPADDQ         Y8, Y14, Y8
-	VPMULUDQ       960(R11), Y11, Y14
-	VPADDQ         Y9, Y14, Y9
-	VPMULUDQ       Y13, Y11, Y11
-	VPADDQ         Y10, Y11, Y10
-	VMOVDQU        1056(R11), Y11
-	VPMULUDQ       224(R11), Y11, Y14
-	VPADDQ         Y7, Y14, Y7
-	VMOVDQU        1696(R11), Y14
-	VPMULUDQ       1024(R11), Y14, Y15
-	VPADDQ         Y8, Y15, Y8
-	VPMULUDQ       992(R11), Y14, Y15
-	VPADDQ         Y9, Y15, Y9
-	VPMULUDQ       960(R11), Y14, Y15
-	VPADDQ         Y10, Y15, Y10
-	VPMULUDQ       Y13, Y14, Y14
-	VPADDQ         Y12, Y14, Y12
-	VPADDQ         1376(R11), Y11, Y14
-	VMOVDQU        1344(R11), Y15
-	VPADDQ         1024(R11), Y15, Y11
-	VMOVDQU        1312(R11), Y15
-	VPADDQ         992(R11), Y15, Y15
-	VMOVDQU        1248(R11), Y5
-	VPADDQ         960(R11), Y5, Y5
-	VPADDQ         Y6, Y13, Y13
-	VMOVDQU        1856(R11), Y6
-	VMOVDQU        Y0, 224(R11)
-	VPMULUDQ       Y6, Y14, Y0
-	VMOVDQU        Y12, 256(R11)
-	VPMULUDQ       Y11, Y6, Y12
-	VMOVDQU        Y4, 288(R11)
-	VPMULUDQ       Y15, Y6, Y4
-	VMOVDQU        Y10, 320(R11)
-	VPMULUDQ       Y5, Y6, Y10
-	VPMULUDQ       Y13, Y6, Y6
-	VMOVDQU        Y3, 352(R11)
-	VMOVDQU        1920(R11), Y3
-	VMOVDQU        Y9, 384(R11)
-	VPMULUDQ       Y3, Y14, Y9
-	VPADDQ         Y12, Y9, Y9
-	VPMULUDQ       Y11, Y3, Y12
-	VPADDQ         Y4, Y12, Y4
-	VPMULUDQ       Y15, Y3, Y12
-	VPADDQ         Y10, Y12, Y10
-	VPMULUDQ       Y5, Y3, Y3
-	VPADDQ         Y6, Y3, Y3
-	VPMULUDQ       1888(R11), Y13, Y6
-	VPADDQ         Y0, Y6, Y0
-	VMOVDQU        1952(R11), Y6
-	VPMULUDQ       Y6, Y14, Y12
-	VPADDQ         Y4, Y12, Y4
-	VPMULUDQ       Y11, Y6, Y12
-	VPADDQ         Y10, Y12, Y10
-	VPMULUDQ       Y15, Y6, Y6
-	VPADDQ         Y3, Y6, Y3
-	VMOVDQU        1984(R11), Y6
-	VPMULUDQ       Y6, Y5, Y12
-	VPADDQ         Y0, Y12, Y0
-	VPMULUDQ       Y13, Y6, Y6
-	VPADDQ         Y9, Y6, Y6
-	VMOVDQU        2016(R11), Y9
-	VPMULUDQ       Y9, Y14, Y12
-	VPADDQ         Y10, Y12, Y10
-	VPMULUDQ       Y11, Y9, Y9
-	VPADDQ         Y3, Y9, Y3
-	VMOVDQU        2048(R11), Y9
-	VPMULUDQ       Y9, Y15, Y12
-	VPADDQ         Y0, Y12, Y0
-	VPMULUDQ       Y5, Y9, Y12
-	VPADDQ         Y6, Y12, Y6
-	VPMULUDQ       Y13, Y9, Y9
-	VPADDQ         Y4, Y9, Y4
-	VPMULUDQ       1536(R11), Y14, Y9
-	VPADDQ         Y3, Y9, Y3
-	VMOVDQU        1600(R11), Y9
-	VPMULUDQ       Y9, Y11, Y12
-	VPADDQ         Y0, Y12, Y0
-	VPMULUDQ       Y15, Y9, Y12
-	VPADDQ         Y6, Y12, Y6
-	VPMULUDQ       Y5, Y9, Y12
-	VPADDQ         Y4, Y12, Y4
-	VPMULUDQ       Y13, Y9, Y9
-	VPADDQ         Y10, Y9, Y9
-	VPADDQ         Y7, Y7, Y10
-	VPADDQ         Y1, Y10, Y12
-	VMOVDQU        Y13, 416(R11)
-	VPADDQ         Y10, Y10, Y13
-	VPADDQ         Y12, Y13, Y12
-	VPSLLQ         $0x04, Y10, Y10
-	VPADDQ         Y12, Y10, Y10
-	VPADDQ         Y1, Y8, Y1
-	VPSUBQ         Y1, Y0, Y0
-	VPADDQ         Y8, Y8, Y1
-	VPADDQ         Y2, Y1, Y1
-	VMOVDQU        384(R11), Y8
-	VPADDQ         Y8, Y2, Y2
-	VPSUBQ         Y2, Y6, Y2
-	VPADDQ         Y8, Y8, Y6
-	VMOVDQU        352(R11), Y8
-	VPADDQ         Y8, Y6, Y6
-	VMOVDQU        320(R11), Y12
-	VPADDQ         Y12, Y8, Y8
-	VPSUBQ         Y8, Y4, Y4
-	VPADDQ         Y12, Y12, Y8
-	VMOVDQU        288(R11), Y12
-	VPADDQ         Y12, Y8, Y8
-	VMOVDQU        256(R11), Y13
-	VPADDQ         Y13, Y12, Y12
-	VPSUBQ         Y12, Y9, Y9
-	VPADDQ         Y13, Y13, Y12
-	VMOVDQU        224(R11), Y13
-	VPADDQ         Y13, Y12, Y12
-	VPADDQ         Y13, Y7, Y7
-	VPSUBQ         Y7, Y3, Y3
-	VMOVDQU        896(R11), Y7
-	VPMULUDQ       544(R11), Y7, Y13
-	VMOVDQU        Y5, 224(R11)
-	VPMULUDQ       (R11), Y7, Y5
-	VMOVDQU        Y15, 256(R11)
-	VPMULUDQ       512(R11), Y7, Y15
-	VMOVDQU        Y11, 288(R11)
-	VPMULUDQ       32(R11), Y7, Y11
-	VMOVDQU        Y14, 320(R11)
-	VPMULUDQ       64(R11), Y7, Y14
-	VMOVDQU        Y3, 352(R11)
-	VMOVDQU        864(R11), Y3
-	VMOVDQU        Y12, 384(R11)
-	VPMULUDQ       544(R11), Y3, Y12
-	VPADDQ         Y5, Y12, Y5
-	VPMULUDQ       (R11), Y3, Y12
-	VPADDQ         Y15, Y12, Y12
-	VPMULUDQ       512(R11), Y3, Y15
-	VPADDQ         Y11, Y15, Y11
-	VPMULUDQ       32(R11), Y3, Y15
-	VPADDQ         Y14, Y15, Y14
-	VPMULUDQ       constant13<>+0(SB), Y3, Y15
-	VMOVDQU        Y15, 448(R11)
-	VPMULUDQ       64(R11), Y15, Y15
-	VPADDQ         Y13, Y15, Y13
-	VMOVDQU        832(R11), Y15
-	VMOVDQU        Y9, 480(R11)
-	VPMULUDQ       544(R11), Y15, Y9
-	VPADDQ         Y12, Y9, Y9
-	VPMULUDQ       (R11), Y15, Y12
-	VPADDQ         Y11, Y12, Y11
-	VPMULUDQ       512(R11), Y15, Y12
-	VPADDQ         Y14, Y12, Y12
-	VPMULUDQ       constant13<>+0(SB), Y15, Y14
-	VMOVDQU        Y8, 608(R11)
-	VPMULUDQ       32(R11), Y14, Y8
-	VPADDQ         Y13, Y8, Y8
-	VPMULUDQ       64(R11), Y14, Y13
-	VPADDQ         Y5, Y13, Y5
-	VMOVDQU        640(R11), Y13
-	VMOVDQU        Y14, 1088(R11)
-	VPMULUDQ       544(R11), Y13, Y14
-	VPADDQ         Y11, Y14, Y11
-	VPMULUDQ       (R11), Y13, Y14
-	VPADDQ         Y12, Y14, Y12
-	VPMULUDQ       constant13<>+0(SB), Y13, Y14
-	VMOVDQU        Y4, 1120(R11)
-	VPMULUDQ       512(R11), Y14, Y4
-	VPADDQ         Y8, Y4, Y4
-	VPMULUDQ       32(R11), Y14, Y8
-	VPADDQ         Y5, Y8, Y5
-	VPMULUDQ       64(R11), Y14, Y8
-	VPADDQ         Y9, Y8, Y8
-	VMOVDQU        672(R11), Y9
-	VMOVDQU        Y14, 1216(R11)
-	VPMULUDQ       544(R11), Y9, Y14
-	VPADDQ         Y12, Y14, Y12
-	VPMULUDQ       constant13<>+0(SB), Y9, Y14
-	VMOVDQU        Y6, 544(R11)
-	VPMULUDQ       (R11), Y14, Y6
-	VPADDQ         Y4, Y6, Y4
-	VPMULUDQ       512(R11), Y14, Y6
-	VPADDQ         Y5, Y6, Y5
-	VPMULUDQ       32(R11), Y14, Y6
-	VPADDQ         Y8, Y6, Y6
-	VPMULUDQ       64(R11), Y14, Y8
-	VPADDQ         Y11, Y8, Y8
-	VMOVDQU        704(R11), Y11
-	VMOVDQU        Y14, (R11)
-	VPMULUDQ       96(R11), Y11, Y14
-	VMOVDQU        Y2, 32(R11)
-	VPMULUDQ       128(R11), Y11, Y2
-	VMOVDQU        Y1, 64(R11)
-	VPMULUDQ       160(R11), Y11, Y1
-	VMOVDQU        Y0, 512(R11)
-	VPMULUDQ       192(R11), Y11, Y0
-	VMOVDQU        Y10, 1280(R11)
-	VPMULUDQ       576(R11), Y11, Y10
-	VMOVDQU        Y12, 1408(R11)
-	VMOVDQU        736(R11), Y12
-	VMOVDQU        Y8, 1440(R11)
-	VPMULUDQ       96(R11), Y12, Y8
-	VPADDQ         Y2, Y8, Y2
-	VPMULUDQ       128(R11), Y12, Y8
-	VPADDQ         Y1, Y8, Y1
-	VPMULUDQ       160(R11), Y12, Y8
-	VPADDQ         Y0, Y8, Y0
-	VPMULUDQ       192(R11), Y12, Y8
-	VPADDQ         Y10, Y8, Y8
-	VPMULUDQ       constant13<>+0(SB), Y12, Y10
-	VMOVDQU        Y10, 1472(R11)
-	VPMULUDQ       576(R11), Y10, Y10
-	VPADDQ         Y14, Y10, Y10
-	VMOVDQU        800(R11), Y14
-	VMOVDQU        Y6, 1504(R11)
-	VPMULUDQ       96(R11), Y14, Y6
-	VPADDQ         Y1, Y6, Y1
-	VPMULUDQ       128(R11), Y14, Y6
-	VPADDQ         Y0, Y6, Y0
-	VPMULUDQ       160(R11), Y14, Y6
-	VPADDQ         Y8, Y6, Y6
-	VPMULUDQ       constant13<>+0(SB), Y14, Y8
-	VMOVDQU        Y5, 1536(R11)
-	VPMULUDQ       192(R11), Y8, Y5
-	VPADDQ         Y10, Y5, Y5
-	VPMULUDQ       576(R11), Y8, Y10
-	VPADDQ         Y2, Y10, Y2
-	VMOVDQU        768(R11), Y10
-	VMOVDQU        Y8, 1568(R11)
-	VPMULUDQ       96(R11), Y10, Y8
-	VPADDQ         Y0, Y8, Y0
-	VPMULUDQ       128(R11), Y10, Y8
-	VPADDQ         Y6, Y8, Y6
-	VPMULUDQ       constant13<>+0(SB), Y10, Y8
-	VMOVDQU        Y4, 1600(R11)
-	VPMULUDQ       160(R11), Y8, Y4
-	VPADDQ         Y5, Y4, Y4
-	VPMULUDQ       192(R11), Y8, Y5
-	VPADDQ         Y2, Y5, Y2
-	VPMULUDQ       576(R11), Y8, Y5
-	VPADDQ         Y1, Y5, Y1
-	VMOVDQU        1184(R11), Y5
-	VMOVDQU        Y8, 1632(R11)
-	VPMULUDQ       96(R11), Y5, Y8
-	VPADDQ         Y6, Y8, Y6
-	VPMULUDQ       constant13<>+0(SB), Y5, Y8
-	VMOVDQU        Y6, 96(R11)
-	VPMULUDQ       128(R11), Y8, Y6
-	VPADDQ         Y4, Y6, Y4
-	VPMULUDQ       160(R11), Y8, Y6
-	VPADDQ         Y2, Y6, Y2
-	VPMULUDQ       192(R11), Y8, Y6
-	VPADDQ         Y1, Y6, Y1
-	VPMULUDQ       576(R11), Y8, Y6
-	VPADDQ         Y0, Y6, Y0
-	VPADDQ         Y7, Y11, Y6
-	VMOVDQU        Y8, 128(R11)
-	VPMULUDQ       2080(R11), Y6, Y8
-	VPMULUDQ       2112(R11), Y6, Y11
-	VPMULUDQ       2208(R11), Y6, Y7
-	VMOVDQU        Y0, 160(R11)
-	VPMULUDQ       2176(R11), Y6, Y0
-	VMOVDQU        Y6, 192(R11)
-	VPMULUDQ       2144(R11), Y6, Y6
-	VPADDQ         Y3, Y12, Y12
-	VPMULUDQ       2080(R11), Y12, Y3
-	VPADDQ         Y11, Y3, Y3
-	VPMULUDQ       2112(R11), Y12, Y11
-	VPADDQ         Y7, Y11, Y7
-	VPMULUDQ       2208(R11), Y12, Y11
-	VPADDQ         Y0, Y11, Y0
-	VPMULUDQ       2176(R11), Y12, Y11
-	VPADDQ         Y6, Y11, Y6
-	VPMULUDQ       constant13<>+0(SB), Y12, Y11
-	VMOVDQU        Y11, 576(R11)
-	VPMULUDQ       2144(R11), Y11, Y11
-	VPADDQ         Y8, Y11, Y8
-	VPADDQ         Y15, Y14, Y11
-	VMOVDQU        Y12, 1664(R11)
-	VPMULUDQ       2080(R11), Y11, Y12
-	VPADDQ         Y7, Y12, Y7
-	VPMULUDQ       2112(R11), Y11, Y12
-	VPADDQ         Y0, Y12, Y0
-	VPMULUDQ       2208(R11), Y11, Y12
-	VPADDQ         Y6, Y12, Y6
-	VPMULUDQ       constant13<>+0(SB), Y11, Y12
-	VMOVDQU        Y11, 1696(R11)
-	VPMULUDQ       2176(R11), Y12, Y11
-	VPADDQ         Y8, Y11, Y8
-	VPMULUDQ       2144(R11), Y12, Y11
-	VPADDQ         Y3, Y11, Y3
-	VPADDQ         Y13, Y10, Y11
-	VMOVDQU        Y12, 1728(R11)
-	VPMULUDQ       2080(R11), Y11, Y12
-	VPADDQ         Y0, Y12, Y0
-	VPMULUDQ       2112(R11), Y11, Y12
-	VPADDQ         Y6, Y12, Y6
-	VPMULUDQ       constant13<>+0(SB), Y11, Y12
-	VMOVDQU        Y11, 1760(R11)
-	VPMULUDQ       2208(R11), Y12, Y11
-	VPADDQ         Y8, Y11, Y8
-	VPMULUDQ       2176(R11), Y12, Y11
-	VPADDQ         Y3, Y11, Y3
-	VPMULUDQ       2144(R11), Y12, Y11
-	VPADDQ         Y7, Y11, Y7
-	VPADDQ         Y9, Y5, Y11
-	VMOVDQU        Y12, 1792(R11)
-	VPMULUDQ       2080(R11), Y11, Y12
-	VPADDQ         Y6, Y12, Y6
-	VPMULUDQ       constant13<>+0(SB), Y11, Y12
-	VMOVDQU        Y11, 1824(R11)
-	VPMULUDQ       2112(R11), Y12, Y11
-	VPADDQ         Y8, Y11, Y8
-	VPMULUDQ       2208(R11), Y12, Y11
-	VPADDQ         Y3, Y11, Y3
-	VPMULUDQ       2176(R11), Y12, Y11
-	VPADDQ         Y7, Y11, Y7
-	VPMULUDQ       2144(R11), Y12, Y11
-	VPADDQ         Y0, Y11, Y0
-	VMOVDQU        96(R11), Y11
-	VMOVDQU        Y12, 1856(R11)
-	VPADDQ         Y11, Y11, Y12
-	VPADDQ         1600(R11), Y12, Y5
-	VPADDQ         Y12, Y12, Y10
-	VPADDQ         Y5, Y10, Y5
-	VPSLLQ         $0x04, Y12, Y10
-	VPADDQ         Y5, Y10, Y5
-	VPADDQ         1600(R11), Y4, Y10
-	VPSUBQ         Y10, Y8, Y8
-	VPADDQ         Y4, Y4, Y4
-	VMOVDQU        1536(R11), Y10
-	VPADDQ         Y10, Y4, Y4
-	VPADDQ         Y10, Y2, Y10
-	VPSUBQ         Y10, Y3, Y3
-	VPADDQ         Y2, Y2, Y2
-	VMOVDQU        1504(R11), Y10
-	VPADDQ         Y10, Y2, Y2
-	VPADDQ         Y10, Y1, Y10
-	VPSUBQ         Y10, Y7, Y7
-	VPADDQ         Y1, Y1, Y1
-	VMOVDQU        1440(R11), Y10
-	VPADDQ         Y10, Y1, Y1
-	VMOVDQU        160(R11), Y12
-	VPADDQ         Y12, Y10, Y10
-	VPSUBQ         Y10, Y0, Y0
-	VPADDQ         Y12, Y12, Y10
-	VMOVDQU        1408(R11), Y12
-	VPADDQ         Y12, Y10, Y10
-	VPADDQ         Y12, Y11, Y11
-	VPSUBQ         Y11, Y6, Y6
-	VMOVDQU        1280(R11), Y11
-	VPADDQ         constantfffffb400000000<>+0(SB), Y11, Y12
-	VPSUBQ         Y5, Y12, Y12
-	VMOVDQU        constant7fffffc00000000<>+0(SB), Y14
-	VPADDQ         512(R11), Y14, Y9
-	VPSUBQ         Y8, Y9, Y9
-	VMOVDQU        constantffffffc00000000<>+0(SB), Y13
-	VPADDQ         64(R11), Y13, Y15
-	VPSUBQ         Y4, Y15, Y15
-	VMOVDQU        Y4, 96(R11)
-	VPADDQ         32(R11), Y14, Y4
-	VPSUBQ         Y3, Y4, Y4
-	VMOVDQU        Y3, 160(R11)
-	VPADDQ         544(R11), Y13, Y3
-	VPSUBQ         Y2, Y3, Y3
-	VMOVDQU        Y2, 1408(R11)
-	VPADDQ         1120(R11), Y14, Y2
-	VPSUBQ         Y7, Y2, Y2
-	VMOVDQU        Y7, 1440(R11)
-	VPADDQ         608(R11), Y13, Y7
-	VPSUBQ         Y1, Y7, Y7
-	VMOVDQU        Y1, 1504(R11)
-	VPADDQ         480(R11), Y14, Y1
-	VPSUBQ         Y0, Y1, Y1
-	VPADDQ         384(R11), Y13, Y13
-	VPSUBQ         Y10, Y13, Y13
-	VPADDQ         352(R11), Y14, Y14
-	VPSUBQ         Y6, Y14, Y14
-	VMOVDQU        Y6, 1536(R11)
-	VPAND          constant1ffffff<>+0(SB), Y9, Y6
-	VPSLLQ         $0x1a, Y6, Y6
-	VPADDQ         Y12, Y6, Y6
-	VPSRLQ         $0x19, Y14, Y12
-	VPADDQ         Y6, Y12, Y6
-	VMOVDQU        Y10, 1600(R11)
-	VPADDQ         Y12, Y12, Y10
-	VPADDQ         Y6, Y10, Y6
-	VPSLLQ         $0x04, Y12, Y10
-	VPADDQ         Y6, Y10, Y6
-	VPAND          constant1ffffff<>+0(SB), Y4, Y10
-	VPSLLQ         $0x1a, Y10, Y10
-	VPADDQ         Y15, Y10, Y10
-	VPSRLQ         $0x19, Y9, Y9
-	VPADDQ         Y10, Y9, Y9
-	VPAND          constant1ffffff<>+0(SB), Y2, Y10
-	VPSLLQ         $0x1a, Y10, Y10
-	VPADDQ         Y3, Y10, Y3
-	VPSRLQ         $0x19, Y4, Y4
-	VPADDQ         Y3, Y4, Y3
-	VPAND          constant1ffffff<>+0(SB), Y1, Y4
-	VPSLLQ         $0x1a, Y4, Y4
-	VPADDQ         Y7, Y4, Y4
-	VPSRLQ         $0x19, Y2, Y2
-	VPADDQ         Y4, Y2, Y2
-	VPAND          constant1ffffff<>+0(SB), Y14, Y4
-	VPSLLQ         $0x1a, Y4, Y4
-	VPADDQ         Y13, Y4, Y4
-	VPSRLQ         $0x19, Y1, Y1
-	VPADDQ         Y4, Y1, Y1
-	VMOVDQU        constant7ffffffffffff<>+0(SB), Y4
-	VPAND          Y4, Y6, Y7
-	VPSRLQ         $0x33, Y1, Y10
-	VPMULUDQ       constant13<>+0(SB), Y10, Y10
-	VPADDQ         Y7, Y10, Y7
-	VPAND          Y9, Y4, Y10
-	VPSRLQ         $0x33, Y6, Y6
-	VPADDQ         Y10, Y6, Y6
-	VPAND          Y3, Y4, Y10
+	VPAND          Y11, Y15, Y13
 	VPSRLQ         $0x33, Y9, Y9
-	VPADDQ         Y10, Y9, Y9
-	VPAND          Y2, Y4, Y10
+	VPADDQ         Y13, Y9, Y9
+	VPAND          Y3, Y15, Y13
+	VPSRLQ         $0x33, Y11, Y11
+	VPADDQ         Y13, Y11, Y11
+	VPAND          Y12, Y15, Y13
 	VPSRLQ         $0x33, Y3, Y3
-	VPADDQ         Y10, Y3, Y3
-	VPAND          Y1, Y4, Y1
-	VPSRLQ         $0x33, Y2, Y2
-	VPADDQ         Y1, Y2, Y1
-	VMOVDQU        Y7, 1280(AX)
-	VMOVDQU        Y6, 1344(AX)
-	VMOVDQU        Y9, 1408(AX)
+	VPADDQ         Y13, Y3, Y3
+	VPAND          Y7, Y15, Y7
+	VPSRLQ         $0x33, Y12, Y12
+	VPADDQ         Y7, Y12, Y7
+	VMOVDQU        Y0, 1280(AX)
+	VMOVDQU        Y9, 1344(AX)
+	VMOVDQU        Y11, 1408(AX)
 	VMOVDQU        Y3, 1472(AX)
-	VMOVDQU        Y1, 1536(AX)
-	VPADDQ         Y11, Y5, Y1
-	VPADDQ         512(R11), Y8, Y2
-	VMOVDQU        96(R11), Y3
-	VPADDQ         64(R11), Y3, Y3
-	VMOVDQU        160(R11), Y5
-	VPADDQ         32(R11), Y5, Y5
-	VMOVDQU        1408(R11), Y6
-	VPADDQ         544(R11), Y6, Y6
-	VMOVDQU        1440(R11), Y7
-	VPADDQ         1120(R11), Y7, Y7
-	VMOVDQU        1504(R11), Y8
-	VPADDQ         608(R11), Y8, Y8
-	VPADDQ         480(R11), Y0, Y0
-	VMOVDQU        1600(R11), Y9
-	VPADDQ         384(R11), Y9, Y9
-	VMOVDQU        1536(R11), Y10
-	VPADDQ         352(R11), Y10, Y10
-	VPAND          constant1ffffff<>+0(SB), Y2, Y11
-	VPSLLQ         $0x1a, Y11, Y11
-	VPADDQ         Y1, Y11, Y1
-	VPSRLQ         $0x19, Y10, Y11
-	VPMULUDQ       constant13<>+0(SB), Y11, Y11
-	VPADDQ         Y1, Y11, Y1
-	VPAND          constant1ffffff<>+0(SB), Y5, Y11
-	VPSLLQ         $0x1a, Y11, Y11
-	VPADDQ         Y3, Y11, Y3
-	VPSRLQ         $0x19, Y2, Y2
-	VPADDQ         Y3, Y2, Y2
-	VPAND          constant1ffffff<>+0(SB), Y7, Y3
-	VPSLLQ         $0x1a, Y3, Y3
-	VPADDQ         Y6, Y3, Y3
-	VPSRLQ         $0x19, Y5, Y5
-	VPADDQ         Y3, Y5, Y3
-	VPAND          constant1ffffff<>+0(SB), Y0, Y5
-	VPSLLQ         $0x1a, Y5, Y5
-	VPADDQ         Y8, Y5, Y5
-	VPSRLQ         $0x19, Y7, Y6
+	VMOVDQU        Y7, 1536(AX)
+	VPADDQ         Y6, Y1, Y0
+	VPADDQ         Y10, Y2, Y1
+	VPADDQ         Y14, Y8, Y2
+	VPADDQ         Y5, Y4, Y3
+	VMOVDQU        (R11), Y4
+	VPADDQ         32(R11), Y4, Y4
+	VPADDQ         constant2e8ffffffffffeaa<>+0(SB), Y0, Y0
+	VPADDQ         constant144fffffffffff82<>+0(SB), Y1, Y1
+	VPADDQ         constant875fffffffffff9e<>+0(SB), Y2, Y2
+	VPADDQ         constant6d1fffffffffffb8<>+0(SB), Y3, Y3
+	VPADDQ         constante02fffffffffffd4<>+0(SB), Y4, Y4
+	VPAND          Y0, Y15, Y5
+	VPSRLQ         $0x33, Y4, Y6
+	VPMULUDQ       constant13<>+0(SB), Y6, Y6
 	VPADDQ         Y5, Y6, Y5
-	VPAND          constant1ffffff<>+0(SB), Y10, Y6
-	VPSLLQ         $0x1a, Y6, Y6
-	VPADDQ         Y9, Y6, Y6
-	VPSRLQ         $0x19, Y0, Y0
+	VPAND          Y1, Y15, Y6
+	VPSRLQ         $0x33, Y0, Y0
 	VPADDQ         Y6, Y0, Y0
-	VPAND          Y1, Y4, Y6
+	VPAND          Y2, Y15, Y6
+	VPSRLQ         $0x33, Y1, Y1
+	VPADDQ         Y6, Y1, Y1
+	VPAND          Y3, Y15, Y6
+	VPSRLQ         $0x33, Y2, Y2
+	VPADDQ         Y6, Y2, Y2
+	VPAND          Y4, Y15, Y4
+	VPSRLQ         $0x33, Y3, Y3
+	VPADDQ         Y4, Y3, Y3
+	VMOVDQU        Y5, 1600(AX)
+	VMOVDQU        Y0, 1664(AX)
+	VMOVDQU        Y1, 1728(AX)
+	VMOVDQU        Y2, 1792(AX)
+	VMOVDQU        Y3, 1856(AX)
+	VMOVDQU        constant4668000000000000<>+0(SB), Y0
+	VMOVAPD        Y0, Y1
+	VMOVDQU        608(R11), Y2
+	VMOVDQU        448(R11), Y3
+	VFMADD231PD    Y2, Y3, Y1
+	VMOVDQU        constant4668000000000003<>+0(SB), Y4
+	VSUBPD         Y4, Y1, Y5
+	VFMSUB231PD    Y2, Y3, Y5
+	VMOVAPD        Y0, Y6
+	VMOVDQU        416(R11), Y7
+	VFMADD231PD    Y7, Y2, Y6
+	VSUBPD         Y4, Y6, Y8
+	VFMSUB231PD    Y2, Y7, Y8
+	VMOVAPD        Y6, Y9
+	VMOVDQU        576(R11), Y10
+	VFMADD231PD    Y10, Y3, Y9
+	VSUBPD         Y6, Y9, Y6
+	VFMSUB231PD    Y10, Y3, Y6
+	VADDPD         Y8, Y6, Y6
+	VPADDQ         Y1, Y6, Y1
+	VMOVAPD        Y0, Y6
+	VMOVDQU        384(R11), Y8
+	VFMADD231PD    Y8, Y2, Y6
+	VSUBPD         Y4, Y6, Y11
+	VFMSUB231PD    Y2, Y8, Y11
+	VMOVAPD        Y6, Y12
+	VFMADD231PD    Y10, Y7, Y12
+	VSUBPD         Y6, Y12, Y6
+	VFMSUB231PD    Y10, Y7, Y6
+	VADDPD         Y11, Y6, Y6
+	VPADDQ         Y9, Y6, Y6
+	VMOVAPD        Y0, Y9
+	VMOVDQU        544(R11), Y11
+	VFMADD231PD    Y11, Y3, Y9
+	VSUBPD         Y4, Y9, Y13
+	VFMSUB231PD    Y11, Y3, Y13
+	VPADDQ         Y12, Y9, Y9
+	VPADDQ         Y6, Y13, Y6
+	VMOVAPD        Y0, Y12
+	VMOVDQU        352(R11), Y13
+	VFMADD231PD    Y13, Y2, Y12
+	VSUBPD         Y4, Y12, Y14
+	VFMSUB231PD    Y2, Y13, Y14
+	VMOVAPD        Y12, Y15
+	VFMADD231PD    Y10, Y8, Y15
+	VSUBPD         Y12, Y15, Y12
+	VFMSUB231PD    Y10, Y8, Y12
+	VADDPD         Y14, Y12, Y12
+	VPADDQ         Y9, Y12, Y9
+	VMOVAPD        Y0, Y12
+	VFMADD231PD    Y11, Y7, Y12
+	VSUBPD         Y4, Y12, Y14
+	VFMSUB231PD    Y11, Y7, Y14
+	VMOVDQU        Y6, (R11)
+	VMOVAPD        Y12, Y6
+	VMOVDQU        Y1, 32(R11)
+	VMOVDQU        512(R11), Y1
+	VFMADD231PD    Y1, Y3, Y6
+	VSUBPD         Y12, Y6, Y12
+	VFMSUB231PD    Y1, Y3, Y12
+	VADDPD         Y14, Y12, Y12
+	VPADDQ         Y15, Y6, Y6
+	VPADDQ         Y9, Y12, Y9
+	VMOVAPD        Y0, Y12
+	VMOVDQU        288(R11), Y14
+	VFMADD231PD    Y14, Y2, Y12
+	VSUBPD         Y4, Y12, Y15
+	VFMSUB231PD    Y2, Y14, Y15
+	VMOVAPD        Y12, Y2
+	VFMADD231PD    Y10, Y13, Y2
+	VSUBPD         Y12, Y2, Y12
+	VFMSUB231PD    Y10, Y13, Y12
+	VADDPD         Y15, Y12, Y12
+	VPADDQ         Y6, Y12, Y6
+	VMOVAPD        Y0, Y12
+	VFMADD231PD    Y11, Y8, Y12
+	VSUBPD         Y4, Y12, Y15
+	VFMSUB231PD    Y11, Y8, Y15
+	VMOVDQU        Y9, 64(R11)
+	VMOVAPD        Y12, Y9
+	VFMADD231PD    Y1, Y7, Y9
+	VSUBPD         Y12, Y9, Y12
+	VFMSUB231PD    Y1, Y7, Y12
+	VADDPD         Y15, Y12, Y12
+	VPADDQ         Y2, Y9, Y2
+	VPADDQ         Y6, Y12, Y6
+	VMOVAPD        Y0, Y9
+	VMOVDQU        480(R11), Y12
+	VFMADD231PD    Y12, Y3, Y9
+	VSUBPD         Y4, Y9, Y15
+	VFMSUB231PD    Y12, Y3, Y15
+	VPADDQ         Y2, Y9, Y2
+	VPADDQ         Y6, Y15, Y3
+	VMOVAPD        Y0, Y6
+	VFMADD231PD    Y10, Y14, Y6
+	VSUBPD         Y4, Y6, Y9
+	VFMSUB231PD    Y10, Y14, Y9
+	VMOVAPD        Y6, Y10
+	VFMADD231PD    Y11, Y13, Y10
+	VSUBPD         Y6, Y10, Y6
+	VFMSUB231PD    Y11, Y13, Y6
+	VADDPD         Y9, Y6, Y6
+	VPADDQ         Y2, Y6, Y2
+	VMOVAPD        Y0, Y6
+	VFMADD231PD    Y1, Y8, Y6
+	VSUBPD         Y4, Y6, Y9
+	VFMSUB231PD    Y1, Y8, Y9
+	VMOVAPD        Y6, Y15
+	VFMADD231PD    Y12, Y7, Y15
+	VSUBPD         Y6, Y15, Y6
+	VFMSUB231PD    Y12, Y7, Y6
+	VADDPD         Y9, Y6, Y6
+	VPADDQ         Y10, Y15, Y7
+	VPADDQ         Y2, Y6, Y2
+	VPADDQ         Y5, Y2, Y5
+	VPADDQ         Y2, Y2, Y6
+	VPADDQ         Y5, Y6, Y5
+	VPSLLQ         $0x04, Y2, Y2
+	VPADDQ         Y5, Y2, Y2
+	VMOVAPD        Y0, Y5
+	VFMADD231PD    Y11, Y14, Y5
+	VSUBPD         Y4, Y5, Y6
+	VFMSUB231PD    Y11, Y14, Y6
+	VMOVAPD        Y5, Y9
+	VFMADD231PD    Y1, Y13, Y9
+	VSUBPD         Y5, Y9, Y5
+	VFMSUB231PD    Y1, Y13, Y5
+	VADDPD         Y6, Y5, Y5
+	VPADDQ         Y7, Y5, Y5
+	VMOVAPD        Y0, Y6
+	VFMADD231PD    Y12, Y8, Y6
+	VSUBPD         Y4, Y6, Y7
+	VFMSUB231PD    Y12, Y8, Y7
+	VPADDQ         Y9, Y6, Y6
+	VPADDQ         Y5, Y7, Y5
+	VPADDQ         32(R11), Y5, Y7
+	VPADDQ         Y5, Y5, Y8
+	VPADDQ         Y7, Y8, Y7
+	VPSLLQ         $0x04, Y5, Y5
+	VPADDQ         Y7, Y5, Y5
+	VMOVAPD        Y0, Y7
+	VFMADD231PD    Y1, Y14, Y7
+	VSUBPD         Y4, Y7, Y8
+	VFMSUB231PD    Y1, Y14, Y8
+	VMOVAPD        Y7, Y1
+	VFMADD231PD    Y12, Y13, Y1
+	VSUBPD         Y7, Y1, Y7
+	VFMSUB231PD    Y12, Y13, Y7
+	VADDPD         Y8, Y7, Y7
+	VPADDQ         Y6, Y7, Y6
+	VPADDQ         (R11), Y6, Y7
+	VPADDQ         Y6, Y6, Y8
+	VPADDQ         Y7, Y8, Y7
+	VPSLLQ         $0x04, Y6, Y6
+	VPADDQ         Y7, Y6, Y6
+	VMOVAPD        Y0, Y0
+	VFMADD231PD    Y12, Y14, Y0
+	VSUBPD         Y4, Y0, Y4
+	VFMSUB231PD    Y12, Y14, Y4
+	VPADDQ         Y1, Y4, Y1
+	VPADDQ         64(R11), Y1, Y4
+	VPADDQ         Y1, Y1, Y7
+	VPADDQ         Y4, Y7, Y4
+	VPSLLQ         $0x04, Y1, Y1
+	VPADDQ         Y4, Y1, Y1
+	VPADDQ         Y3, Y0, Y3
+	VPADDQ         Y0, Y0, Y4
+	VPADDQ         Y3, Y4, Y3
+	VPSLLQ         $0x04, Y0, Y0
+	VPADDQ         Y3, Y0, Y0
+	VPADDQ         constant1747ffffffffff55<>+0(SB), Y2, Y2
+	VPADDQ         constanta27ffffffffffc1<>+0(SB), Y5, Y3
+	VPADDQ         constantc3afffffffffffcf<>+0(SB), Y6, Y4
+	VPADDQ         constantb68fffffffffffdc<>+0(SB), Y1, Y1
+	VPADDQ         constant7017ffffffffffea<>+0(SB), Y0, Y0
+	VMOVDQU        constant7ffffffffffff<>+0(SB), Y5
+	VPAND          Y5, Y2, Y6
 	VPSRLQ         $0x33, Y0, Y7
 	VPMULUDQ       constant13<>+0(SB), Y7, Y7
 	VPADDQ         Y6, Y7, Y6
-	VPAND          Y2, Y4, Y7
-	VPSRLQ         $0x33, Y1, Y1
-	VPADDQ         Y7, Y1, Y1
-	VPAND          Y3, Y4, Y7
+	VPAND          Y3, Y5, Y7
 	VPSRLQ         $0x33, Y2, Y2
 	VPADDQ         Y7, Y2, Y2
-	VPAND          Y5, Y4, Y7
+	VPAND          Y4, Y5, Y7
 	VPSRLQ         $0x33, Y3, Y3
 	VPADDQ         Y7, Y3, Y3
-	VPAND          Y0, Y4, Y0
-	VPSRLQ         $0x33, Y5, Y5
-	VPADDQ         Y0, Y5, Y0
-	VMOVDQU        Y6, 1600(AX)
-	VMOVDQU        Y1, 1664(AX)
-	VMOVDQU        Y2, 1728(AX)
-	VMOVDQU        Y3, 1792(AX)
-	VMOVDQU        Y0, 1856(AX)
-	VMOVDQU        896(R11), Y0
-	VPMULUDQ       1376(R11), Y0, Y1
-	VPMULUDQ       1344(R11), Y0, Y2
-	VPMULUDQ       1312(R11), Y0, Y3
-	VPMULUDQ       1248(R11), Y0, Y5
-	VPMULUDQ       1152(R11), Y0, Y0
-	VMOVDQU        864(R11), Y6
-	VPMULUDQ       1376(R11), Y6, Y7
-	VPADDQ         Y2, Y7, Y2
-	VPMULUDQ       1344(R11), Y6, Y7
-	VPADDQ         Y3, Y7, Y3
-	VPMULUDQ       1312(R11), Y6, Y7
-	VPADDQ         Y5, Y7, Y5
-	VPMULUDQ       1248(R11), Y6, Y6
-	VPADDQ         Y0, Y6, Y0
-	VMOVDQU        1152(R11), Y6
-	VPMULUDQ       448(R11), Y6, Y7
-	VPADDQ         Y1, Y7, Y1
-	VMOVDQU        832(R11), Y7
-	VPMULUDQ       1376(R11), Y7, Y8
-	VPADDQ         Y3, Y8, Y3
-	VPMULUDQ       1344(R11), Y7, Y8
-	VPADDQ         Y5, Y8, Y5
-	VPMULUDQ       1312(R11), Y7, Y7
-	VPADDQ         Y0, Y7, Y0
-	VMOVDQU        1088(R11), Y7
-	VPMULUDQ       1248(R11), Y7, Y8
-	VPADDQ         Y1, Y8, Y1
-	VPMULUDQ       Y6, Y7, Y7
-	VPADDQ         Y2, Y7, Y2
-	VMOVDQU        640(R11), Y7
-	VPMULUDQ       1376(R11), Y7, Y8
-	VPADDQ         Y5, Y8, Y5
-	VPMULUDQ       1344(R11), Y7, Y7
-	VPADDQ         Y0, Y7, Y0
-	VMOVDQU        1216(R11), Y7
-	VPMULUDQ       1312(R11), Y7, Y8
-	VPADDQ         Y1, Y8, Y1
-	VPMULUDQ       1248(R11), Y7, Y8
-	VPADDQ         Y2, Y8, Y2
-	VPMULUDQ       Y6, Y7, Y7
-	VPADDQ         Y3, Y7, Y3
-	VMOVDQU        672(R11), Y7
-	VPMULUDQ       1376(R11), Y7, Y7
-	VPADDQ         Y0, Y7, Y0
-	VMOVDQU        (R11), Y7
-	VPMULUDQ       1344(R11), Y7, Y8
-	VPADDQ         Y1, Y8, Y1
-	VPMULUDQ       1312(R11), Y7, Y8
-	VPADDQ         Y2, Y8, Y2
-	VPMULUDQ       1248(R11), Y7, Y8
-	VPADDQ         Y3, Y8, Y3
-	VPMULUDQ       Y6, Y7, Y6
-	VPADDQ         Y5, Y6, Y5
-	VMOVDQU        704(R11), Y6
-	VPMULUDQ       1056(R11), Y6, Y7
-	VPMULUDQ       1024(R11), Y6, Y8
-	VPMULUDQ       992(R11), Y6, Y9
-	VPMULUDQ       960(R11), Y6, Y10
-	VPMULUDQ       928(R11), Y6, Y6
-	VMOVDQU        736(R11), Y11
-	VPMULUDQ       1056(R11), Y11, Y12
-	VPADDQ         Y8, Y12, Y8
-	VPMULUDQ       1024(R11), Y11, Y12
-	VPADDQ         Y9, Y12, Y9
-	VPMULUDQ       992(R11), Y11, Y12
-	VPADDQ         Y10, Y12, Y10
-	VPMULUDQ       960(R11), Y11, Y11
-	VPADDQ         Y6, Y11, Y6
-	VMOVDQU        928(R11), Y11
-	VPMULUDQ       1472(R11), Y11, Y12
-	VPADDQ         Y7, Y12, Y7
-	VMOVDQU        800(R11), Y12
-	VPMULUDQ       1056(R11), Y12, Y13
-	VPADDQ         Y9, Y13, Y9
-	VPMULUDQ       1024(R11), Y12, Y13
-	VPADDQ         Y10, Y13, Y10
-	VPMULUDQ       992(R11), Y12, Y12
-	VPADDQ         Y6, Y12, Y6
-	VMOVDQU        1568(R11), Y12
-	VPMULUDQ       960(R11), Y12, Y13
-	VPADDQ         Y7, Y13, Y7
-	VPMULUDQ       Y11, Y12, Y12
-	VPADDQ         Y8, Y12, Y8
-	VMOVDQU        768(R11), Y12
-	VPMULUDQ       1056(R11), Y12, Y13
-	VPADDQ         Y10, Y13, Y10
-	VPMULUDQ       1024(R11), Y12, Y12
-	VPADDQ         Y6, Y12, Y6
-	VMOVDQU        1632(R11), Y12
-	VPMULUDQ       992(R11), Y12, Y13
-	VPADDQ         Y7, Y13, Y7
-	VPMULUDQ       960(R11), Y12, Y13
-	VPADDQ         Y8, Y13, Y8
-	VPMULUDQ       Y11, Y12, Y12
-	VPADDQ         Y9, Y12, Y9
-	VMOVDQU        1184(R11), Y12
-	VPMULUDQ       1056(R11), Y12, Y12
-	VPADDQ         Y6, Y12, Y6
-	VMOVDQU        128(R11), Y12
-	VPMULUDQ       1024(R11), Y12, Y13
-	VPADDQ         Y7, Y13, Y7
-	VPMULUDQ       992(R11), Y12, Y13
-	VPADDQ         Y8, Y13, Y8
-	VPMULUDQ       960(R11), Y12, Y13
-	VPADDQ         Y9, Y13, Y9
-	VPMULUDQ       Y11, Y12, Y11
-	VPADDQ         Y10, Y11, Y10
-	VMOVDQU        192(R11), Y11
-	VPMULUDQ       320(R11), Y11, Y12
-	VPMULUDQ       288(R11), Y11, Y13
-	VPMULUDQ       256(R11), Y11, Y14
-	VPMULUDQ       224(R11), Y11, Y15
-	VPMULUDQ       416(R11), Y11, Y11
-	VMOVDQU        1664(R11), Y4
-	VMOVDQU        Y0, (R11)
-	VPMULUDQ       320(R11), Y4, Y0
-	VPADDQ         Y13, Y0, Y0
-	VPMULUDQ       288(R11), Y4, Y13
-	VPADDQ         Y14, Y13, Y13
-	VPMULUDQ       256(R11), Y4, Y14
-	VPADDQ         Y15, Y14, Y14
-	VPMULUDQ       224(R11), Y4, Y4
-	VPADDQ         Y11, Y4, Y4
-	VMOVDQU        416(R11), Y11
-	VPMULUDQ       576(R11), Y11, Y15
-	VPADDQ         Y12, Y15, Y12
-	VMOVDQU        1696(R11), Y15
-	VMOVDQU        Y10, 32(R11)
-	VPMULUDQ       320(R11), Y15, Y10
-	VPADDQ         Y13, Y10, Y10
-	VPMULUDQ       288(R11), Y15, Y13
-	VPADDQ         Y14, Y13, Y13
-	VPMULUDQ       256(R11), Y15, Y14
-	VPADDQ         Y4, Y14, Y4
-	VMOVDQU        1728(R11), Y14
-	VPMULUDQ       224(R11), Y14, Y15
-	VPADDQ         Y12, Y15, Y12
-	VPMULUDQ       Y11, Y14, Y14
-	VPADDQ         Y0, Y14, Y0
-	VMOVDQU        1760(R11), Y14
-	VPMULUDQ       320(R11), Y14, Y15
-	VPADDQ         Y13, Y15, Y13
-	VPMULUDQ       288(R11), Y14, Y14
-	VPADDQ         Y4, Y14, Y4
-	VMOVDQU        1792(R11), Y14
-	VPMULUDQ       256(R11), Y14, Y15
-	VPADDQ         Y12, Y15, Y12
-	VPMULUDQ       224(R11), Y14, Y15
-	VPADDQ         Y0, Y15, Y0
-	VPMULUDQ       Y11, Y14, Y14
-	VPADDQ         Y10, Y14, Y10
-	VMOVDQU        1824(R11), Y14
-	VPMULUDQ       320(R11), Y14, Y14
-	VPADDQ         Y4, Y14, Y4
-	VMOVDQU        1856(R11), Y14
-	VPMULUDQ       288(R11), Y14, Y15
-	VPADDQ         Y12, Y15, Y12
-	VPMULUDQ       256(R11), Y14, Y15
-	VPADDQ         Y0, Y15, Y0
-	VPMULUDQ       224(R11), Y14, Y15
-	VPADDQ         Y10, Y15, Y10
-	VPMULUDQ       Y11, Y14, Y11
-	VPADDQ         Y13, Y11, Y11
-	VPADDQ         Y6, Y6, Y13
-	VPADDQ         Y1, Y13, Y14
-	VPADDQ         Y13, Y13, Y15
-	VPADDQ         Y14, Y15, Y14
-	VPSLLQ         $0x04, Y13, Y13
-	VPADDQ         Y14, Y13, Y13
-	VPADDQ         Y1, Y7, Y1
-	VPSUBQ         Y1, Y12, Y1
-	VPADDQ         Y7, Y7, Y7
-	VPADDQ         Y2, Y7, Y7
-	VPADDQ         Y2, Y8, Y2
-	VPSUBQ         Y2, Y0, Y0
-	VPADDQ         Y8, Y8, Y2
-	VPADDQ         Y3, Y2, Y2
-	VPADDQ         Y3, Y9, Y3
-	VPSUBQ         Y3, Y10, Y3
-	VPADDQ         Y9, Y9, Y8
-	VPADDQ         Y5, Y8, Y8
-	VMOVDQU        32(R11), Y9
-	VPADDQ         Y9, Y5, Y5
-	VPSUBQ         Y5, Y11, Y5
-	VPADDQ         Y9, Y9, Y9
-	VMOVDQU        (R11), Y10
-	VPADDQ         Y10, Y9, Y9
-	VPADDQ         Y10, Y6, Y6
-	VPSUBQ         Y6, Y4, Y4
-	VPAND          constant1ffffff<>+0(SB), Y1, Y6
-	VPSLLQ         $0x1a, Y6, Y6
-	VPADDQ         Y13, Y6, Y6
-	VPSRLQ         $0x19, Y4, Y10
-	VPMULUDQ       constant13<>+0(SB), Y10, Y10
-	VPADDQ         Y6, Y10, Y6
-	VPAND          constant1ffffff<>+0(SB), Y0, Y10
-	VPSLLQ         $0x1a, Y10, Y10
-	VPADDQ         Y7, Y10, Y7
-	VPSRLQ         $0x19, Y1, Y1
-	VPADDQ         Y7, Y1, Y1
-	VPAND          constant1ffffff<>+0(SB), Y3, Y7
-	VPSLLQ         $0x1a, Y7, Y7
-	VPADDQ         Y2, Y7, Y2
-	VPSRLQ         $0x19, Y0, Y0
-	VPADDQ         Y2, Y0, Y0
-	VPAND          constant1ffffff<>+0(SB), Y5, Y2
-	VPSLLQ         $0x1a, Y2, Y2
-	VPADDQ         Y8, Y2, Y2
-	VPSRLQ         $0x19, Y3, Y3
-	VPADDQ         Y2, Y3, Y2
-	VPAND          constant1ffffff<>+0(SB), Y4, Y3
-	VPSLLQ         $0x1a, Y3, Y3
-	VPADDQ         Y9, Y3, Y3
-	VPSRLQ         $0x19, Y5, Y4
-	VPADDQ         Y3, Y4, Y3
-	VMOVDQU        constant7ffffffffffff<>+0(SB), Y4
-	VPAND          Y4, Y6, Y5
-	VPSRLQ         $0x33, Y3, Y7
-	VPMULUDQ       constant13<>+0(SB), Y7, Y7
-	VPADDQ         Y5, Y7, Y5
-	VPAND          Y1, Y4, Y7
-	VPSRLQ         $0x33, Y6, Y6
-	VPADDQ         Y7, Y6, Y6
-	VPAND          Y0, Y4, Y7
+	VPAND          Y1, Y5, Y7
+	VPSRLQ         $0x33, Y4, Y4
+	VPADDQ         Y7, Y4, Y4
+	VPAND          Y0, Y5, Y0
 	VPSRLQ         $0x33, Y1, Y1
-	VPADDQ         Y7, Y1, Y1
-	VPAND          Y2, Y4, Y7
-	VPSRLQ         $0x33, Y0, Y0
-	VPADDQ         Y7, Y0, Y0
-	VPAND          Y3, Y4, Y3
-	VPSRLQ         $0x33, Y2, Y2
-	VPADDQ         Y3, Y2, Y2
-	VMOVDQU        Y5, 1920(AX)
-	VMOVDQU        Y6, 1984(AX)
-	VMOVDQU        Y1, 2048(AX)
-	VMOVDQU        Y0, 2112(AX)
-	VMOVDQU        Y2, 2176(AX)
+	VPADDQ         Y0, Y1, Y0
+	VMOVDQU        Y6, 1920(AX)
+	VMOVDQU        Y2, 1984(AX)
+	VMOVDQU        Y3, 2048(AX)
+	VMOVDQU        Y4, 2112(AX)
+	VMOVDQU        Y0, 2176(AX)
 	VMOVDQU        1280(AX), Y0
 	VMOVDQU        1600(AX), Y1
 	VMOVDQU        1920(AX), Y2
@@ -10228,6 +6653,36 @@ loop:
 	JLT            loop
 	VZEROUPPER
 	RET
+
+DATA constant5c43ffffffffed39<>+0(SB)/8, $0x5c43ffffffffed39
+DATA constant5c43ffffffffed39<>+8(SB)/8, $0x5c43ffffffffed39
+DATA constant5c43ffffffffed39<>+16(SB)/8, $0x5c43ffffffffed39
+DATA constant5c43ffffffffed39<>+24(SB)/8, $0x5c43ffffffffed39
+GLOBL constant5c43ffffffffed39<>(SB), RODATA|NOPTR, $32
+
+DATA constantafdbffffffffff27<>+0(SB)/8, $0xafdbffffffffff27
+DATA constantafdbffffffffff27<>+8(SB)/8, $0xafdbffffffffff27
+DATA constantafdbffffffffff27<>+16(SB)/8, $0xafdbffffffffff27
+DATA constantafdbffffffffff27<>+24(SB)/8, $0xafdbffffffffff27
+GLOBL constantafdbffffffffff27<>(SB), RODATA|NOPTR, $32
+
+DATA constant373ffffffffff1e<>+0(SB)/8, $0x0373ffffffffff1e
+DATA constant373ffffffffff1e<>+8(SB)/8, $0x0373ffffffffff1e
+DATA constant373ffffffffff1e<>+16(SB)/8, $0x0373ffffffffff1e
+DATA constant373ffffffffff1e<>+24(SB)/8, $0x0373ffffffffff1e
+GLOBL constant373ffffffffff1e<>(SB), RODATA|NOPTR, $32
+
+DATA constant570bffffffffff15<>+0(SB)/8, $0x570bffffffffff15
+DATA constant570bffffffffff15<>+8(SB)/8, $0x570bffffffffff15
+DATA constant570bffffffffff15<>+16(SB)/8, $0x570bffffffffff15
+DATA constant570bffffffffff15<>+24(SB)/8, $0x570bffffffffff15
+GLOBL constant570bffffffffff15<>(SB), RODATA|NOPTR, $32
+
+DATA constantaaa3ffffffffff0c<>+0(SB)/8, $0xaaa3ffffffffff0c
+DATA constantaaa3ffffffffff0c<>+8(SB)/8, $0xaaa3ffffffffff0c
+DATA constantaaa3ffffffffff0c<>+16(SB)/8, $0xaaa3ffffffffff0c
+DATA constantaaa3ffffffffff0c<>+24(SB)/8, $0xaaa3ffffffffff0c
+GLOBL constantaaa3ffffffffff0c<>(SB), RODATA|NOPTR, $32
 
 DATA sha512InitialState<>+0(SB)/8, $0x6a09e667f3bcc908
 DATA sha512InitialState<>+8(SB)/8, $0xbb67ae8584caa73b
@@ -10328,7 +6783,7 @@ TEXT ·hashBlocksAVX2(SB), $0-24
 	MOVQ blocks+8(FP), CX
 	MOVQ lanes+16(FP), DX
 
-loop12:
+loop11:
 	VPBROADCASTQ sha512InitialState<>+0(SB), Y0
 	VMOVDQU      Y0, (AX)
 	VPBROADCASTQ sha512InitialState<>+8(SB), Y0
@@ -10348,7 +6803,7 @@ loop12:
 	LEAQ         sha512RoundConstants<>+0(SB), BX
 	MOVQ         $0x00000005, SI
 
-loop13:
+loop12:
 	VMOVDQU      (AX), Y0
 	VMOVDQU      64(AX), Y1
 	VMOVDQU      128(AX), Y2
@@ -11375,7 +7830,7 @@ loop13:
 	VMOVDQU      Y7, 448(AX)
 	ADDQ         $0x00000080, BX
 	DECQ         SI
-	JNZ          loop13
+	JNZ          loop12
 	VMOVDQU      (AX), Y0
 	VPBROADCASTQ sha512InitialState<>+0(SB), Y1
 	VPADDQ       Y0, Y1, Y0
@@ -11411,6 +7866,6 @@ loop13:
 	ADDQ         $0x20, AX
 	ADDQ         $0x20, CX
 	SUBQ         $0x04, DX
-	JGT          loop12
+	JGT          loop11
 	VZEROUPPER
 	RET

@@ -35,7 +35,7 @@ var negativeBasePoint = func() *[32]byte {
 // IsSupported reports whether this processor has the instructions of set.
 func (set InstructionSet) IsSupported() bool {
 	x86 := &cpu.X86
-	hasAVX2 := x86.HasAVX2 && x86.HasBMI1
+	hasAVX2 := x86.HasAVX2 && x86.HasFMA && x86.HasBMI1
 	hasIFMA := hasAVX2 && x86.HasAVX512IFMA && x86.HasAVX512DQ && x86.HasAVX512BW && x86.HasAVX512VL
 	return (set == AVX2 && hasAVX2) || (set == IFMA && hasIFMA)
 }

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"math/bits"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,11 +15,14 @@ import (
 )
 
 // This file checks the limb bounds of doc.go by interval arithmetic on the
-// generated assembly. It shares no code with the generator, so it also covers
+// IFMA assembly. It shares no code with the generator, so it also covers
 // register allocation and the instructions that bypass generator/vector.go.
 
-// boundUnit is the unit of the bounds in doc.go, and the limit of a stored limb or a factor.
+// boundUnit is the unit of the bounds in doc.go, and the limit of a factor.
 const boundUnit = 1 << 52
+
+// limbLimit exceeds every limb in memory.
+const limbLimit = 1<<51 + 1<<18
 
 // interval holds the least and the greatest value of any lane of a register.
 type interval struct{ low, high uint64 }
@@ -60,7 +64,7 @@ func (c *boundChecker) readOperand(operand string) interval {
 	if symbol, _, isConstant := strings.Cut(operand, "<>"); isConstant {
 		source, name = c.constants, symbol
 	} else if name == "" {
-		return interval{0, boundUnit - 1}
+		return interval{0, limbLimit - 1}
 	}
 	value, isDefined := source[name]
 	c.requireCondition(isDefined, "%s is undefined", operand)
@@ -101,6 +105,9 @@ func (c *boundChecker) executeInstruction(opcode string, operands []string, prev
 		count, err := strconv.ParseUint(operands[0][1:], 0, 6)
 		c.requireCondition(err == nil, "shift count %s", operands[0])
 		result = interval{sources[0].low >> count, sources[0].high >> count}
+	case "VPSLLVQ":
+		c.requireCondition(uint64(bits.LeadingZeros64(sources[1].high)) >= sources[0].high, "shift of %#x overflows", sources[1].high)
+		result = interval{sources[1].low << sources[0].low, sources[1].high << sources[0].high}
 	case "VPMULLQ":
 		overflow, high := bits.Mul64(sources[0].high, sources[1].high)
 		c.requireCondition(overflow == 0, "product of %#x and %#x overflows", sources[0].high, sources[1].high)
@@ -119,19 +126,19 @@ func (c *boundChecker) executeInstruction(opcode string, operands []string, prev
 		}
 		result = c.addIntervals(c.readOperand(destination), interval{0, part})
 	case "VMOVDQU", "VMOVDQU64", "VMOVDQA64", "VPBROADCASTQ", "VPBROADCASTW", "VBROADCASTI64X4", "VINSERTI64X4", "VEXTRACTI64X4",
-		"VPUNPCKLQDQ", "VPUNPCKHQDQ", "VSHUFI64X2", "VPERMI2Q":
+		"VPUNPCKLQDQ", "VPUNPCKHQDQ", "VSHUFI64X2", "VPERMI2Q", "VPERMQ":
 		result = sources[0].joinInterval(sources[len(sources)-1])
 		if isMasked := operands[len(operands)-2][0] == 'K'; isMasked {
 			result = result.joinInterval(c.readOperand(destination))
 		}
-	case "VPTESTMQ.BCST", "VPTESTNMQ", "VPTESTNMW":
+	case "VPTESTNMW":
 		return
 	default:
 		c.requireCondition(false, "instruction is not modeled")
 	}
 	if name := getRegisterName(destination); name != "" {
 		c.registers[name], c.maxRegister = result, max(c.maxRegister, result.high)
-	} else if c.requireCondition(result.high < boundUnit, "stored limb %#x exceeds 52 bits", result.high); result.high < boundUnit-1 {
+	} else if c.requireCondition(result.high < limbLimit, "stored limb %#x exceeds the limit", result.high); result.high < limbLimit-1 {
 		c.maxCarried = max(c.maxCarried, result.high)
 	}
 }
@@ -202,8 +209,8 @@ func checkAssembly(assembly string) (*boundChecker, error) {
 	return checker, nil
 }
 
-func readAssembly(t *testing.T) string {
-	assembly, err := os.ReadFile("ifma_amd64.s")
+func readAssembly(t *testing.T, path string) string {
+	assembly, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -211,7 +218,7 @@ func readAssembly(t *testing.T) string {
 }
 
 func TestAssemblyMeetsTheDocumentedLimbBounds(t *testing.T) {
-	checker, err := checkAssembly(readAssembly(t))
+	checker, err := checkAssembly(readAssembly(t, "ifma_amd64.s"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -222,10 +229,10 @@ func TestAssemblyMeetsTheDocumentedLimbBounds(t *testing.T) {
 		return units
 	}
 	for name, pair := range map[string][2][]uint64{
-		"columns":        {roundUpToUnits(checker.columns[:]...), {1, 4, 7, 10, 13, 14, 11, 8, 5, 2}},
-		"folded columns": {roundUpToUnits(checker.folded[:5]...), {267, 213, 159, 105, 51}},
-		"biases":         {slices.Compact(slices.Sorted(slices.Values(roundUpToUnits(checker.biases...)))), {512, 1024}},
-		"largest value":  {roundUpToUnits(checker.maxRegister), {2092}},
+		"columns":        {roundUpToUnits(checker.columns[:]...), {1, 3, 5, 6, 8, 7, 6, 4, 3, 1}},
+		"folded columns": {roundUpToUnits(checker.folded[:5]...), {125, 98, 71, 44, 17}},
+		"biases":         {slices.Compact(slices.Sorted(slices.Values(roundUpToUnits(checker.biases...)))), {128, 512}},
+		"largest value":  {roundUpToUnits(checker.maxRegister), {1509}},
 	} {
 		if !slices.Equal(pair[0], pair[1]) {
 			t.Errorf("%s: below %v units, but doc.go states %v", name, pair[0], pair[1])
@@ -238,7 +245,7 @@ func TestAssemblyMeetsTheDocumentedLimbBounds(t *testing.T) {
 }
 
 func TestBoundCheckerRejectsFaultyAssembly(t *testing.T) {
-	assembly := readAssembly(t)
+	assembly := readAssembly(t, "ifma_amd64.s")
 	for expected, replacement := range map[string][2]string{
 		"is truncated":        {"$0x0007ffffffffffff", "$0x000fffffffffffff"},
 		"underflows":          {"$0x1fffffffffffb400", "$0x0fffffffffffda00"},
@@ -248,6 +255,21 @@ func TestBoundCheckerRejectsFaultyAssembly(t *testing.T) {
 	} {
 		if _, err := checkAssembly(strings.Replace(assembly, replacement[0], replacement[1], 1)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s replaced by %s: error is %v, expected %q", replacement[0], replacement[1], err, expected)
+		}
+	}
+}
+
+// The assembler silently chooses an AVX-512 encoding if an opcode or an operand needs one, and a
+// processor with AVX-512 would pass every other test.
+func TestAVX2AssemblyNeedsNoAVX512(t *testing.T) {
+	vectorOpcodes := strings.Fields(`VADDPD VBLENDVPD VBROADCASTI128 VFMADD231PD VFMSUB231PD VINSERTI128 VMOVAPD VMOVDQU VMOVMSKPD
+		VPADDQ VPAND VPBROADCASTD VPBROADCASTQ VPBROADCASTW VPCMPEQQ VPERM2I128 VPERMQ VPMOVZXWQ VPMULUDQ VPSLLQ VPSLLVQ VPSRLQ
+		VPSUBQ VPUNPCKHQDQ VPUNPCKLQDQ VPXOR VSUBPD VZEROUPPER`)
+	// The alternatives match a register of AVX-512, a shift of memory, a broadcast of a scalar register and VPERMQ without an immediate.
+	needsAVX512 := regexp.MustCompile(`\b([ZK]\d+|[XY](1[6-9]|[23]\d))\b|VPS[LR]LQ +\S+ [^Y]|VPBROADCAST. +\w+,|VPERMQ +[^$ ]`)
+	for line := range strings.Lines(readAssembly(t, "avx2_amd64.s")) {
+		if strings.HasPrefix(line, "\tV") && !slices.Contains(vectorOpcodes, strings.Fields(line)[0]) || needsAVX512.MatchString(line) {
+			t.Errorf("%s is not known to be in AVX2 or FMA", strings.TrimSpace(line))
 		}
 	}
 }

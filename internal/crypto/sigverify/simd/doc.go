@@ -19,24 +19,25 @@
 //
 // # Limb bounds
 //
-// A field element is five limbs of weight 2^(51i), modulo p = 2^255 - 19. IFMA
-// reads only the low 52 bits of a factor, so the one invariant is that every limb in
-// memory, and every factor, is below 2^52. Inside a kernel:
+// A field element is five limbs of weight 2^(51i), modulo p = 2^255 - 19. The one invariant is that
+// every limb in memory is below 2^51 + 2^18. Both instruction sets share that layout, the Go code
+// and the point formulas, and differ in how they split a limb product into a low and a high part.
+// Products stay uncarried while they are added or subtracted. One parallel carry then takes any
+// 64-bit limbs below 2^51 + 19*2^13, which restores the invariant.
 //
-//   - A limb product has a low and a high part below 2^52. Column k of a product is the
-//     low parts with i+j = k plus twice the high parts with i+j = k-1. In units of 2^52
-//     the ten columns are below 1, 4, 7, 10, 13, 14, 11, 8, 5 and 2.
-//   - Folding adds 19 times column k+5 to column k: below 267, 213, 159, 105 and 51 units.
+// AVX2 uses fused multiply-adds on float64 values, with no rounding error in the result
+// (generator/avx2_field.go). IFMA reads the low 52 bits of each factor, and inside its kernels:
+//
+//   - Column k of a product is the low parts with i+j = k plus twice the high parts with i+j = k-1.
+//     In units of 2^52 the ten columns are below 1, 3, 5, 6, 8, 7, 6, 4, 3 and 1.
+//   - Folding adds 19 times column k+5 to column k: below 125, 98, 71, 44 and 17 units.
 //   - A subtraction first adds 2^n * p with each limb at least the subtrahend's bound:
-//     512 units for a product (256 if one factor was just carried), 1024 for a doubled
-//     product, 2 for a stored limb.
-//   - The largest value is F = 4Z^2 - 2(Y-X)(Y+X) of a doubling: below 4*267 + 1024 = 2092
-//     units, and 64 bits hold 4096.
-//   - One parallel carry takes any 64-bit limbs below 2^51 + 19*2^13, which restores the invariant.
+//     128 units for a product, and 512 for four times a product.
+//   - The largest value, in a doubling, is below 1509 units, and 64 bits hold 4096.
 //
-// The generator tracks a bound for every register and fails if an operation could
-// overflow, underflow or truncate (generator/vector.go). bounds_test.go derives the
-// figures above again from the assembly. The Go code only stores limbs below 2^51 or
+// For both sets, the generator tracks a bound for every register and fails if an operation could
+// overflow, underflow, truncate or round (generator/vector.go). bounds_test.go derives the
+// figures above again from the IFMA assembly. The Go code only stores limbs below 2^51 or
 // copies limbs.
 package simd
 

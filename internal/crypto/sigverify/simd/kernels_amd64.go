@@ -3,7 +3,7 @@
 package simd
 
 // The generator depends on the layouts of the types in this file. Every kernel
-// requires and produces limbs below 2^52, and its output may alias an input.
+// requires and produces limbs below 2^51 + 2^18, and its output may alias an input.
 
 const (
 	limbCount = 5
@@ -25,6 +25,9 @@ type affineBatch struct {
 
 // pointVector holds eight points (Y-X, Y+X, Z, T), indexed by coordinate, limb and lane.
 type pointVector [4][limbCount][laneCount]uint64
+
+// singlePoint holds one point (Y-X, Y+X, Z, T), indexed by limb and coordinate. Lanes 4 to 7 are unused.
+type singlePoint [limbCount][laneCount]uint64
 
 // bucket holds one point (Y-X, Y+X, Z, T), indexed by limb and coordinate.
 type bucket [limbCount][4]uint64
@@ -57,9 +60,9 @@ type kernelSet struct {
 	// squareBatch sets out to a^(2^count).
 	squareBatch func(out, a *fieldBatch, count, lanes int)
 	// addPoints adds addend to sum. twoD is twice the curve constant d.
-	addPoints func(sum, addend *pointVector, twoD *fieldBatch, lanes int)
-	// doublePoints multiplies point by 2^count.
-	doublePoints func(point *pointVector, count, lanes int)
+	addPoints func(sum, addend *pointVector, twoD *fieldBatch)
+	// doubleAndAdd sets point to [2^count]point + addend. scales must be addendScales.
+	doubleAndAdd func(point *singlePoint, count int, addend, scales *singlePoint)
 	// loadBucketRow transposes row into out.
 	loadBucketRow func(out *pointVector, row *bucketRow)
 	// accumulateTerms adds each point with an index in [first, end), which must not be empty, to one
@@ -84,8 +87,8 @@ type (
 )
 
 var kernelSets = map[InstructionSet]*kernelSet{
-	IFMA: {8, multiplyBatchIFMA, squareBatchIFMA, addPointsIFMA, doublePointsIFMA, loadBucketRowIFMA, accumulateTermsIFMA, hashBlocksIFMA},
-	AVX2: {4, multiplyBatchAVX2, squareBatchAVX2, addPointsAVX2, doublePointsAVX2, loadBucketRowAVX2, accumulateTermsAVX2, hashBlocksAVX2},
+	IFMA: {8, multiplyBatchIFMA, squareBatchIFMA, addPointsIFMA, doubleAndAddIFMA, loadBucketRowIFMA, accumulateTermsIFMA, hashBlocksIFMA},
+	AVX2: {4, multiplyBatchAVX2, squareBatchAVX2, addPointsAVX2, doubleAndAddAVX2, loadBucketRowAVX2, accumulateTermsAVX2, hashBlocksAVX2},
 }
 
 // addBatchAVX2 sets out to a + b. Both instruction sets use it and the next three kernels.
@@ -110,16 +113,16 @@ func classifyBatchAVX2(a *fieldBatch) (zeroLanes, oddLanes uint16)
 
 func multiplyBatchIFMA(out, a, b *fieldBatch)
 func squareBatchIFMA(out, a *fieldBatch, count, lanes int)
-func addPointsIFMA(sum, addend *pointVector, twoD *fieldBatch, lanes int)
-func doublePointsIFMA(point *pointVector, count, lanes int)
+func addPointsIFMA(sum, addend *pointVector, twoD *fieldBatch)
+func doubleAndAddIFMA(point *singlePoint, count int, addend, scales *singlePoint)
 func loadBucketRowIFMA(out *pointVector, row *bucketRow)
 func accumulateTermsIFMA(buckets *bucket, window *window, points *affineBatch, digits *uint16, first, end int)
 func hashBlocksIFMA(digests *digestVector, blocks *blockVector, lanes int)
 
 func multiplyBatchAVX2(out, a, b *fieldBatch)
 func squareBatchAVX2(out, a *fieldBatch, count, lanes int)
-func addPointsAVX2(sum, addend *pointVector, twoD *fieldBatch, lanes int)
-func doublePointsAVX2(point *pointVector, count, lanes int)
+func addPointsAVX2(sum, addend *pointVector, twoD *fieldBatch)
+func doubleAndAddAVX2(point *singlePoint, count int, addend, scales *singlePoint)
 func loadBucketRowAVX2(out *pointVector, row *bucketRow)
 func accumulateTermsAVX2(buckets *bucket, window *window, points *affineBatch, digits *uint16, first, end int)
 func hashBlocksAVX2(digests *digestVector, blocks *blockVector, lanes int)

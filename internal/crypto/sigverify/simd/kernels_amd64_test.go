@@ -18,8 +18,9 @@ import (
 
 var (
 	bigOrder = toInteger(groupOrder[:], 64)
-	// boundaryLimbs are the limbs of 0, p and 2p, their neighbors, the largest limb allowed, and limbs with one extreme half.
-	boundaryLimbs = []uint64{0, 1, 18, 19, 1<<26 - 1, 1 << 26, 1<<52 - 1<<26, 1<<51 - 20, 1<<51 - 19, 1<<51 - 18, 1<<51 - 1, 1 << 51, 1<<52 - 38, 1<<52 - 2, 1<<52 - 1}
+	bigTwoD  = divideModular(-2*121665, 121666)
+	// boundaryLimbs are the limbs of 0 and p, the center of the signed limbs, their neighbors, and the largest limb allowed.
+	boundaryLimbs = []uint64{0, 1, 18, 19, 1<<50 - 1, 1 << 50, 1<<50 + 1, 1<<51 - 20, 1<<51 - 19, 1<<51 - 18, 1<<51 - 1, 1 << 51, limbLimit - 2, limbLimit - 1}
 )
 
 // runOnAllKernels runs test with each supported instruction set and a seeded generator.
@@ -58,8 +59,8 @@ func reduceModular(a *big.Int) *big.Int      { return a.Mod(a, fieldModulus) }
 func readLimbs(t testing.TB, getLimb func(limb int) uint64) *big.Int {
 	var limbs [limbCount]uint64
 	for limb := range limbs {
-		if limbs[limb] = getLimb(limb); limbs[limb] >= 1<<52 {
-			t.Fatalf("limb %d is %#x, expected less than 2^52", limb, limbs[limb])
+		if limbs[limb] = getLimb(limb); limbs[limb] >= limbLimit {
+			t.Fatalf("limb %d is %#x, expected less than 2^51 + 2^18", limb, limbs[limb])
 		}
 	}
 	return reduceModular(toInteger(limbs[:], limbBits))
@@ -82,7 +83,7 @@ func drawLimbs(random *rand.Rand) (limbs [limbCount]uint64) {
 	for limb := range limbs {
 		limbs[limb] = boundaryLimbs[random.IntN(len(boundaryLimbs))]
 		if mode == 0 {
-			limbs[limb] = random.Uint64() >> 12
+			limbs[limb] = random.Uint64N(limbLimit)
 		} else if mode >= 2 && limb >= 4-mode {
 			limbs[limb] = limbs[3-mode]
 		}
@@ -132,13 +133,13 @@ func TestFieldKernelsAtLimbBoundaries(t *testing.T) {
 }
 
 func FuzzFieldKernels(f *testing.F) {
-	f.Add(uint64(1<<51-19), uint64(1<<51-1), uint64(1<<51-1), uint64(1<<51-1), uint64(1<<51-1), uint64(1<<52-1))
+	f.Add(uint64(1<<51-19), uint64(1<<51-1), uint64(1<<51-1), uint64(1<<51-1), uint64(1<<51-1), uint64(limbLimit-1))
 	f.Fuzz(func(t *testing.T, v0, v1, v2, v3, v4, v5 uint64) {
 		values := []uint64{v0, v1, v2, v3, v4, v5}
 		var a, b fieldBatch
 		for limb := range limbCount {
 			for lane := range batchWidth {
-				a[limb][lane], b[limb][lane] = values[(limb+lane)%6]%(1<<52), values[(limb*lane+5)%6]%(1<<52)
+				a[limb][lane], b[limb][lane] = values[(limb+lane)%6]%limbLimit, values[(limb*lane+5)%6]%limbLimit
 			}
 		}
 		for _, set := range ListSupported() {
@@ -147,39 +148,57 @@ func FuzzFieldKernels(f *testing.F) {
 	})
 }
 
-// expectPoint compares a lane with the point that E, F, G and H define.
-func expectPoint(t *testing.T, point *pointVector, lane int, e, f, g, h *big.Int) {
-	t.Helper()
+func readSingle(t testing.TB, point *singlePoint) (coordinates [4]*big.Int) {
+	for index := range coordinates {
+		coordinates[index] = readLimbs(t, func(limb int) uint64 { return point[limb][index] })
+	}
+	return coordinates
+}
+
+// finishReference returns the point that E, F, G and H define.
+func finishReference(e, f, g, h *big.Int) [4]*big.Int {
 	x, y := multiplyModular(e, f), multiplyModular(g, h)
-	expected := [4]*big.Int{subtractModular(y, x), addModular(y, x), multiplyModular(f, g), multiplyModular(e, h)}
-	if actual := readPoint(t, point, lane); slices.CompareFunc(actual[:], expected[:], (*big.Int).Cmp) != 0 {
-		t.Fatalf("lane %d is %x, expected %x", lane, actual, expected)
+	return [4]*big.Int{subtractModular(y, x), addModular(y, x), multiplyModular(f, g), multiplyModular(e, h)}
+}
+
+func addReference(p, q [4]*big.Int) [4]*big.Int {
+	a, b := multiplyModular(p[0], q[0]), multiplyModular(p[1], q[1])
+	c, d := multiplyModular(multiplyModular(p[3], q[3]), bigTwoD), multiplyModular(addModular(p[2], p[2]), q[2])
+	return finishReference(subtractModular(b, a), subtractModular(d, c), addModular(d, c), addModular(b, a))
+}
+
+func doubleReference(p [4]*big.Int) [4]*big.Int {
+	a, b := multiplyModular(p[0], p[0]), multiplyModular(p[1], p[1])
+	g, twoZ := multiplyModular(addModular(p[0], p[0]), p[1]), addModular(p[2], p[2])
+	return finishReference(subtractModular(b, a), subtractModular(multiplyModular(twoZ, twoZ), g), g, addModular(b, a))
+}
+
+func expectPoint(t *testing.T, actual, expected [4]*big.Int) {
+	t.Helper()
+	if slices.CompareFunc(actual[:], expected[:], (*big.Int).Cmp) != 0 {
+		t.Fatalf("point is %x, expected %x", actual, expected)
 	}
 }
 
 // The kernels evaluate polynomials, so boundary limbs need not lie on the curve.
 func TestPointKernelsAtLimbBoundaries(t *testing.T) {
 	runOnAllKernels(t, func(t *testing.T, kernels *kernelSet, random *rand.Rand) {
-		twoD := readLane(t, curveTwoD, 0)
 		for range 1500 {
 			var operands [2]pointVector
+			var singles [2]singlePoint
 			for index := range 2 * 4 * laneCount {
 				for limb, value := range drawLimbs(random) {
-					operands[index%2][index/2%4][limb][index/8] = value
+					operands[index%2][index/2%4][limb][index/8], singles[index%2][limb][index/2%4] = value, value
 				}
 			}
-			sum, double := operands[0], operands[0]
-			kernels.addPoints(&sum, &operands[1], curveTwoD, laneCount)
-			kernels.doublePoints(&double, 1, laneCount)
+			sum := operands[0]
+			kernels.addPoints(&sum, &operands[1], curveTwoD)
 			for lane := range laneCount {
-				p, q := readPoint(t, &operands[0], lane), readPoint(t, &operands[1], lane)
-				a, b := multiplyModular(p[0], q[0]), multiplyModular(p[1], q[1])
-				c, d := multiplyModular(multiplyModular(p[3], q[3]), twoD), multiplyModular(addModular(p[2], p[2]), q[2])
-				expectPoint(t, &sum, lane, subtractModular(b, a), subtractModular(d, c), addModular(d, c), addModular(b, a))
-				a, b = multiplyModular(p[0], p[0]), multiplyModular(p[1], p[1])
-				g, twoZ := multiplyModular(addModular(p[0], p[0]), p[1]), addModular(p[2], p[2])
-				expectPoint(t, &double, lane, subtractModular(b, a), subtractModular(multiplyModular(twoZ, twoZ), g), g, addModular(b, a))
+				expectPoint(t, readPoint(t, &sum, lane), addReference(readPoint(t, &operands[0], lane), readPoint(t, &operands[1], lane)))
 			}
+			expected := addReference(doubleReference(readSingle(t, &singles[0])), readSingle(t, &singles[1]))
+			kernels.doubleAndAdd(&singles[0], 1, &singles[1], addendScales)
+			expectPoint(t, readSingle(t, &singles[0]), expected)
 		}
 	})
 }
@@ -321,7 +340,7 @@ func TestEveryWindowPlanMatchesReference(t *testing.T) {
 			w.biasScalars(windowPlans[index%len(windowPlans)], windowPlans[index/len(windowPlans)%len(windowPlans)])
 			w.sumTerms(&w.terms)
 			x, y := getAffineCoordinates(expected)
-			actual := readPoint(t, &w.total, 0)
+			actual := readSingle(t, &w.total)
 			if actual[2].Sign() == 0 || actual[0].Cmp(multiplyModular(subtractModular(y, x), actual[2])) != 0 ||
 				actual[1].Cmp(multiplyModular(addModular(y, x), actual[2])) != 0 {
 				t.Fatalf("case %d: wrong sum of %d terms", index, termCount)
@@ -357,8 +376,8 @@ func benchmarkKernels(b *testing.B, kernels *kernelSet) {
 		{"accumulate", termCount * kernels.vectorLanes, func() {
 			kernels.accumulateTerms(&w.rows[0][0], widest, &w.terms.points[0], (*uint16)(unsafe.Pointer(&scalars[0])), 0, termCount)
 		}},
-		{"add", laneCount, func() { kernels.addPoints(&w.total, &w.addend, curveTwoD, laneCount) }},
-		{"double", 100 * laneCount, func() { kernels.doublePoints(&w.total, 100, laneCount) }},
+		{"add", laneCount, func() { kernels.addPoints(&w.running, &w.addend, curveTwoD) }},
+		{"double", 100, func() { kernels.doubleAndAdd(&w.total, 100, &w.windowSum, addendScales) }},
 		{"hash", laneCount, func() { kernels.hashBlocks(&w.digests, &w.blocks, laneCount) }},
 	} {
 		b.Run(kernel.name, func(b *testing.B) {

@@ -69,7 +69,6 @@ func (w *workspace) sumTableTerms() {
 		w.tableScalars[keyRange.first+1] = halfScalar(biased[2:])
 	}
 	w.ranges = append(w.ranges, termRange{&w.terms.points[0], &randomizers[0], 0, len(randomizers)})
-	w.resetTotal()
+	w.total = identityPoint
 	w.addHalves(plan, w.ranges...)
-	w.combineLanes()
 }

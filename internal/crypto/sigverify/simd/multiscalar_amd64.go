@@ -16,9 +16,12 @@ import (
 //     plus 2^(width-1), independently of its neighbors.
 //  3. For each window, accumulateTerms sorts all points into buckets, and running sums
 //     weight the buckets by their digit.
-//  4. Horner's rule combines the windows of each lane, and then the lanes.
+//  4. Horner's rule combines the windows of all lanes. It is serial, so its lanes are the four coordinates.
 
-const laneBits = 16
+const (
+	laneBits       = 16
+	maxWindowCount = laneBits / 2
+)
 
 // windowPlan splits the 16 bits of a lane into windows of 2 to 8 bits.
 type windowPlan struct {
@@ -34,7 +37,16 @@ var (
 		newWindowPlan(2, 2, 2, 2, 2, 2, 2, 2), newWindowPlan(3, 3, 3, 3, 2, 2), newWindowPlan(4, 4, 4, 4),
 		newWindowPlan(6, 5, 5), newWindowPlan(8, 8),
 	}
-	identityRow = bucketRow(slices.Repeat([]bucket{{{1, 1, 1, 0}}}, laneCount))
+	identityRow   = bucketRow(slices.Repeat([]bucket{{{1, 1, 1, 0}}}, laneCount))
+	identityPoint = singlePoint{{1, 1, 1, 0}}
+	// addendScales holds the factors 1, 1, 2 and 2d of an addend's coordinates.
+	addendScales = func() *singlePoint {
+		scales := &singlePoint{{1, 1, 2}}
+		for limb := range scales {
+			scales[limb][3] = curveTwoD[limb][0]
+		}
+		return scales
+	}()
 )
 
 func newWindowPlan(widths ...uint8) *windowPlan {
@@ -52,22 +64,23 @@ func newWindowPlan(widths ...uint8) *windowPlan {
 	return plan
 }
 
-// chooseWindowPlan minimizes field multiplications: 7 per term and window, and 18 per bucket.
+// chooseWindowPlan minimizes the time, counted in field multiplications of eight lanes: 7 per term and
+// window, 17 per bucket after a window's first, and about 24 per window for Horner's rule.
 func chooseWindowPlan(termCount int) *windowPlan {
-	estimateCost := func(plan *windowPlan) int { return 7*termCount*len(plan.windows) + 18*plan.bucketCount }
+	estimateCost := func(plan *windowPlan) int { return (7*termCount+24-17)*len(plan.windows) + 17*plan.bucketCount }
 	return slices.MinFunc(windowPlans, func(a, b *windowPlan) int { return estimateCost(a) - estimateCost(b) })
 }
 
 // multiscalar holds the buckets and temporaries of one multiplication.
 type multiscalar struct {
 	// rows is indexed by digit magnitude. Row 0 absorbs the zero digits and is never summed.
-	rows                   [1<<(maxWindowBits-1) + 1]bucketRow
-	total, running, addend pointVector
-	left, right            fieldBatch
+	rows             [1<<(maxWindowBits-1) + 1]bucketRow
+	windowSums       [maxWindowCount]pointVector
+	running, addend  pointVector
+	total, windowSum singlePoint
+	left, right      fieldBatch
 	kernelReference
 }
-
-func (m *multiscalar) resetTotal() { m.kernels.loadBucketRow(&m.total, &identityRow) }
 
 // termRange is the terms from index first to below end of two arrays, given by their first elements.
 type termRange struct {
@@ -76,65 +89,56 @@ type termRange struct {
 	first, end int
 }
 
-// addHalves doubles total once for each bit of a lane below the plan's first window,
-// and adds the terms of ranges, weighted by each lane's 16 bits.
+// sumWindow sets each lane of sum to the terms of ranges, weighted by their digits in that lane's window.
+func (m *multiscalar) sumWindow(sum *pointVector, window *window, ranges []termRange) {
+	rows := m.rows[:1<<(window.width-1)+1]
+	for row := range rows {
+		rows[row] = identityRow
+	}
+	for lane := 0; lane < laneCount; lane += m.kernels.vectorLanes {
+		for _, terms := range ranges {
+			digits := (*[laneCount]uint16)(unsafe.Pointer(terms.scalars))
+			m.kernels.accumulateTerms(&rows[0][lane], window, terms.points, &digits[lane], terms.first, terms.end)
+		}
+	}
+	m.kernels.loadBucketRow(&m.running, &rows[len(rows)-1])
+	*sum = m.running
+	for row := len(rows) - 2; row >= 1; row-- {
+		m.kernels.loadBucketRow(&m.addend, &rows[row])
+		m.kernels.addPoints(&m.running, &m.addend, curveTwoD)
+		m.kernels.addPoints(sum, &m.running, curveTwoD)
+	}
+}
+
+// addHalves multiplies total by 2^128 and adds the terms of ranges.
 func (m *multiscalar) addHalves(plan *windowPlan, ranges ...termRange) {
 	for index := range plan.windows {
-		window := &plan.windows[index]
-		if index > 0 {
-			m.kernels.doublePoints(&m.total, int(window.width), laneCount)
-		}
-		rows := m.rows[:1<<(window.width-1)+1]
-		for row := range rows {
-			rows[row] = identityRow
-		}
-		for lane := 0; lane < laneCount; lane += m.kernels.vectorLanes {
-			for _, terms := range ranges {
-				digits := (*[laneCount]uint16)(unsafe.Pointer(terms.scalars))
-				m.kernels.accumulateTerms(&rows[0][lane], window, terms.points, &digits[lane], terms.first, terms.end)
+		m.sumWindow(&m.windowSums[index], &plan.windows[index], ranges)
+	}
+	for lane := laneCount - 1; lane >= 0; lane-- {
+		for index := range plan.windows {
+			for coordinate := range m.windowSums[index] {
+				for limb := range limbCount {
+					m.windowSum[limb][coordinate] = m.windowSums[index][coordinate][limb][lane]
+				}
 			}
+			m.kernels.doubleAndAdd(&m.total, int(plan.windows[index].width), &m.windowSum, addendScales)
 		}
-		m.kernels.loadBucketRow(&m.running, &rows[len(rows)-1])
-		for row := len(rows) - 2; row >= 1; row-- {
-			m.kernels.loadBucketRow(&m.addend, &rows[row])
-			m.kernels.addPoints(&m.total, &m.running, curveTwoD, laneCount)
-			m.kernels.addPoints(&m.running, &m.addend, curveTwoD, laneCount)
-		}
-		m.kernels.addPoints(&m.total, &m.running, curveTwoD, laneCount)
 	}
 }
 
-// sumTerms leaves the sum of all terms in lane 0 of total. Only the terms from index
-// firstWide on have a high half.
+// sumTerms sets total to the sum of all terms. Only the terms from index firstWide on have a high half.
 func (m *multiscalar) sumTerms(terms *termList) {
-	m.resetTotal()
-	wideTerms := termRange{&terms.points[0], &terms.highHalves[0], terms.firstWide, len(terms.highHalves)}
-	m.addHalves(terms.highPlan, wideTerms)
-	m.kernels.doublePoints(&m.total, laneCount*laneBits-int(terms.lowPlan.windows[0].shift), laneCount)
+	m.total = identityPoint
+	m.addHalves(terms.highPlan, termRange{&terms.points[0], &terms.highHalves[0], terms.firstWide, len(terms.highHalves)})
 	m.addHalves(terms.lowPlan, termRange{&terms.points[0], &terms.lowHalves[0], 0, len(terms.lowHalves)})
-	m.combineLanes()
 }
 
-// combineLanes adds 2^(16i) times each lane i of total to lane 0.
-func (m *multiscalar) combineLanes() {
-	for distance := laneCount / 2; distance >= 1; distance /= 2 {
-		m.addend = m.total
-		for coordinate := range m.addend {
-			for limb := range m.addend[coordinate] {
-				lanes := &m.addend[coordinate][limb]
-				copy(lanes[:], lanes[distance:])
-			}
-		}
-		m.kernels.doublePoints(&m.addend, distance*laneBits, distance)
-		m.kernels.addPoints(&m.total, &m.addend, curveTwoD, distance)
-	}
-}
-
-// hasSmallOrder reports whether 8 times lane 0 of total is the identity: Y-X = Y+X = Z != 0.
+// hasSmallOrder reports whether 8 times total is the identity: Y-X = Y+X = Z != 0.
 func (m *multiscalar) hasSmallOrder() bool {
-	m.kernels.doublePoints(&m.total, 3, 1)
+	m.kernels.doubleAndAdd(&m.total, 3, &identityPoint, addendScales)
 	for limb := range limbCount {
-		yMinusX, yPlusX, z := m.total[0][limb][0], m.total[1][limb][0], m.total[2][limb][0]
+		yMinusX, yPlusX, z := m.total[limb][0], m.total[limb][1], m.total[limb][2]
 		m.left[limb] = [batchWidth]uint64{yMinusX, yPlusX}
 		m.right[limb] = [batchWidth]uint64{z, z, z}
 	}

@@ -18,7 +18,7 @@ const (
 	registerCount = 16
 	// maxReloadDistance is the number of instructions within which a value must be used again for a
 	// load into a register to be better than a memory operand.
-	maxReloadDistance = 4
+	maxReloadDistance = 6
 	noUse             = math.MaxInt
 )
 
@@ -26,7 +26,8 @@ var (
 	// readOnlyAddresses holds the values of declareReadOnly.
 	readOnlyAddresses = map[reg.ID]operand.Mem{}
 	// isCommutative has the opcodes whose first operand may be in memory.
-	isCommutative = map[string]bool{"VPADDQ": true, "VPMULUDQ": true, "VPAND": true, "VPXOR": true, "VPSUBQ": false}
+	isCommutative = map[string]bool{"VPADDQ": true, "VPMULUDQ": true, "VPAND": true, "VPXOR": true, "VPSUBQ": false,
+		"VADDPD": true, "VFMADD231PD": true, "VFMSUB231PD": true, "VSUBPD": false, "VMOVAPD": false}
 )
 
 // declareReadOnly returns a register that is loaded from address when needed. The memory must not

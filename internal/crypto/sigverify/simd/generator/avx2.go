@@ -27,8 +27,9 @@ func (avx2) loadConstant(value uint64) reg.VecVirtual {
 	return constantRegisters[value]
 }
 
-func (a avx2) emitAddConstant(value uint64, source, destination reg.VecVirtual) {
-	asm.VPADDQ(a.loadConstant(value), source, destination)
+// addConstant emits nothing, so consecutive constants cost one addition.
+func (avx2) addConstant(v vector, value uint64) vector {
+	return vector{register: v.register, bound: addBounds(v.bound, value), offset: v.offset + value}
 }
 
 func (avx2) gatherLimbs(limbs []operand.Mem) (coordinates [coordinateCount]reg.VecVirtual) {
@@ -65,13 +66,13 @@ func (a avx2) findNegativeLanes(scalar, signBit operand.Mem) reg.Register {
 
 // blendVectors returns a, or b in the lanes where signs has the top bit set.
 func blendVectors(a, b vector, signs reg.Register) vector {
-	result := vector{asm.YMM(), max(a.bound, b.bound)}
-	asm.VBLENDVPD(signs, b.register, a.register, result.register)
+	result := vector{register: asm.YMM(), bound: max(a.bound, b.bound)}
+	asm.VBLENDVPD(signs, materializeOffset(b).register, materializeOffset(a).register, result.register)
 	return result
 }
 
 func (avx2) broadcastSigned(positive, negative operand.Mem, negativeLanes reg.Register) vector {
-	return blendVectors(vector{broadcastWord(positive), maxStoredLimb}, vector{broadcastWord(negative), maxStoredLimb}, negativeLanes)
+	return blendVectors(vector{register: broadcastWord(positive), bound: maxStoredLimb}, vector{register: broadcastWord(negative), bound: maxStoredLimb}, negativeLanes)
 }
 
 func computeXor(a, b reg.VecVirtual) reg.VecVirtual {

@@ -1,221 +1,236 @@
 package main
 
 import (
+	"fmt"
 	"math"
+	"math/big"
 
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
 
+// AVX2 has no wide integer multiplication, so two fused multiply-adds on float64 values split a limb
+// product ab exactly into a high and a low part:
+//
+//	high = round(ab + anchor)                 a multiple of 2^51, because it is in [2^103, 2^104]
+//	low  = ab - (high - anchor - lowAnchor)   an integer in [2^52, 2^53], so it is not rounded
+//
+// Within such a range the bit pattern of a float64 is a linear function of its value, so integer
+// additions sum the parts. Go always rounds to nearest, which leaves a remainder of at most 2^50.
 const (
-	halfLimbCount = 2 * limbCount
-	lowHalfBits   = 26
-	highHalfBits  = limbBits - lowHalfBits
+	unsignedAnchor = 0x1p103
+	signedAnchor   = 0x1.8p103
+	lowAnchor      = 0x1.8p52
+	// integerAnchor is the float64 whose mantissa bits are an integer below 2^52.
+	integerAnchor = 0x1p52
+	maxRemainder  = 1 << (limbBits - 1)
+	// maxGroupSize is the number of remainders whose sum stays in the range of lowAnchor.
+	maxGroupSize = 2
 )
 
-// avx2Field splits each stored limb at bit 26, because VPMULUDQ reads 32 bits. The product of two
-// high halves has twice the weight of the next low half.
-type avx2Field struct {
-	// derived holds the sums and multiples of factors, so that each is computed once.
-	derived map[derivation]vector
+// floatRange bounds a register that holds integers as float64 values.
+type floatRange struct{ low, high int64 }
+
+// avx2Field has factors whose limbs are float64 values.
+type avx2Field struct{}
+
+func (avx2) newField() field { return avx2Field{} }
+
+// makeFloat returns a vector whose bound makes every integer operation fail.
+func makeFloat(register reg.VecVirtual, bounds floatRange) vector {
+	return vector{register: register, bound: math.MaxUint64, float: &bounds}
 }
 
-// derivation is scale * source, or source + addend.
-type derivation struct {
-	source, addend reg.VecVirtual
-	scale          uint64
+func loadFloatConstant(value float64) reg.VecVirtual {
+	return target.loadConstant(math.Float64bits(value))
 }
 
-func (avx2) newField() field { return avx2Field{map[derivation]vector{}} }
-
-func multiplyHalves(a, b vector) vector {
-	requireBound(a, math.MaxUint32)
-	requireBound(b, math.MaxUint32)
-	product := vector{asm.YMM(), multiplyBounds(a.bound, b.bound)}
-	asm.VPMULUDQ(a.register, b.register, product.register)
-	return product
+// convertToFloat returns limb - center.
+func convertToFloat(limb vector, center int64) vector {
+	requireBound(limb, integerAnchor-1)
+	anchored, result := materializeOffset(target.addConstant(limb, math.Float64bits(integerAnchor))), asm.YMM()
+	asm.VSUBPD(loadFloatConstant(float64(integerAnchor+center)), anchored.register, result)
+	return makeFloat(result, floatRange{-center, int64(limb.bound) - center})
 }
 
 func addTimes19(sum, addend vector) vector {
 	if addend.bound <= math.MaxUint32 {
-		return addVectors(sum, multiplyHalves(addend, makeConstant(19)))
+		product := vector{register: asm.YMM(), bound: 19 * addend.bound}
+		asm.VPMULUDQ(target.loadConstant(19), materializeOffset(addend).register, product.register)
+		return addVectors(sum, product)
 	}
 	return addVectors(addVectors(addVectors(sum, addend), addVectors(addend, addend)), shiftLeft(addend, 4))
 }
 
-// accumulateProduct returns sum + a*b. A sum without a register is zero.
-func accumulateProduct(sum, a, b vector) vector {
-	if sum.register == nil {
-		return multiplyHalves(a, b)
-	}
-	return addVectors(sum, multiplyHalves(a, b))
+func (avx2Field) carryToStored(e element) element {
+	return carryLimbs(e, makeConstant(limbMask), addTimes19)
 }
 
-func maskBits(v vector, count int) vector { return maskVector(v, makeConstant(1<<count-1)) }
-
-func carryWideLimbs(e element) element { return carryLimbs(e, makeConstant(limbMask), addTimes19) }
-
-func (f avx2Field) scaleLimb(limb vector, scale uint64) vector {
-	if scale == 1 {
-		return limb
-	}
-	key := derivation{source: limb.register, scale: scale}
-	if _, found := f.derived[key]; !found && scale == 2 {
-		f.derived[key] = addVectors(limb, limb)
-	} else if !found {
-		f.derived[key] = multiplyHalves(limb, makeConstant(scale))
-	}
-	return f.derived[key]
+// carryToFactor centers the limbs on zero, which lets more products share an anchor.
+func (f avx2Field) carryToFactor(e element, _ storedElement) factor {
+	carried := f.carryToStored(mapLimbs(func(index int) vector { return target.addConstant(e[index], maxRemainder) }))
+	return mapLimbs(func(index int) vector { return convertToFloat(carried[index], maxRemainder) }).getLimb
 }
 
-func (f avx2Field) addHalves(low, high vector) vector {
-	key := derivation{source: low.register, addend: high.register}
-	if _, found := f.derived[key]; !found {
-		f.derived[key] = addVectors(low, high)
-	}
-	return f.derived[key]
-}
-
-// splitLimbs emits each half on its first use, which keeps the live ranges short.
-func (avx2Field) splitLimbs(stored factor) factor {
-	halves := make(element, halfLimbCount)
+// convertStored emits each limb on its first use, which keeps the live ranges short.
+func (avx2Field) convertStored(stored factor) factor {
+	var converted element
 	return func(index int) vector {
-		if low := index &^ 1; halves[index].register == nil {
-			limb := stored(index / 2)
-			halves[low], halves[low+1] = maskBits(limb, lowHalfBits), shiftRight(limb, lowHalfBits)
+		if converted[index].register == nil {
+			converted[index] = convertToFloat(stored(index), 0)
 		}
-		return halves[index]
+		return converted[index]
 	}
 }
 
-func (avx2Field) expandFactor(a factor) element { return mapLimbs(halfLimbCount, a) }
+// limbProduct is a product of two float64 limbs.
+type limbProduct [2]vector
 
-// convolveLimbs multiplies two elements of five limbs of weight 2^(51i). It keeps
-// left and the result in registers, and reads each limb of right once.
-func (f avx2Field) convolveLimbs(left, right factor) element {
-	a, product := mapLimbs(limbCount, left), make(element, limbCount)
-	for j := range limbCount {
-		b := right(j)
-		for i := range limbCount {
-			if i+j == limbCount {
-				b = f.scaleLimb(b, 19)
+// chooseAnchor returns the anchor for which all partial sums of group stay in [2^103, 2^104],
+// or 0, and a bound on their magnitude in units of 2^51.
+func chooseAnchor(group []limbProduct) (anchor float64, maxHigh uint64) {
+	isSigned := false
+	for _, product := range group {
+		a, b := product[0].float, product[1].float
+		magnitude := new(big.Int).Mul(big.NewInt(max(a.high, -a.low)), big.NewInt(max(b.high, -b.low)))
+		maxHigh = addBounds(maxHigh, magnitude.Rsh(magnitude, limbBits).Uint64()+1)
+		isSigned = isSigned || a.low < 0 || b.low < 0
+	}
+	switch {
+	case len(group) > maxGroupSize:
+		return 0, maxHigh
+	case isSigned && maxHigh <= 1<<51:
+		return signedAnchor, maxHigh
+	case !isSigned && maxHigh <= 1<<52:
+		return unsignedAnchor, maxHigh
+	}
+	return 0, maxHigh
+}
+
+// columnSums holds a product before reduction: column k has weight 2^(51k). A signed part is made
+// non-negative by a constant, and excess is the sum of those constants.
+type columnSums struct {
+	columns [2 * limbCount]vector
+	excess  big.Int
+}
+
+// addPart adds a float64 whose bit pattern minus that of anchor is in [-below, above].
+func (c *columnSums) addPart(column int, register reg.VecVirtual, anchor float64, below, above uint64) {
+	part := vector{register: register, bound: addBounds(below, above), offset: below - math.Float64bits(anchor)}
+	c.excess.Add(&c.excess, new(big.Int).Lsh(new(big.Int).SetUint64(below), uint(column*limbBits)))
+	if c.columns[column].register != nil {
+		part = addVectors(c.columns[column], part)
+	}
+	c.columns[column] = part
+}
+
+// addGroup adds products of one column, which share an anchor.
+func addGroup(sums *columnSums, column int, group []limbProduct) {
+	anchor, maxHigh := chooseAnchor(group)
+	if anchor == 0 {
+		panic(fmt.Sprintf("high part %#x is out of range", maxHigh))
+	}
+	high, subtrahend := loadFloatConstant(anchor), loadFloatConstant(anchor+lowAnchor)
+	var lowSum reg.VecVirtual
+	for _, product := range group {
+		nextHigh, low := asm.YMM(), asm.YMM()
+		asm.VMOVAPD(high, nextHigh)
+		asm.VFMADD231PD(product[0].register, product[1].register, nextHigh)
+		asm.VSUBPD(subtrahend, nextHigh, low)
+		asm.VFMSUB231PD(product[0].register, product[1].register, low)
+		if lowSum != nil {
+			asm.VADDPD(lowSum, low, low)
+		}
+		high, subtrahend, lowSum = nextHigh, nextHigh, low
+	}
+	minHigh, maxLow := maxHigh, uint64(len(group)*maxRemainder)
+	if anchor == unsignedAnchor {
+		minHigh = 0
+	}
+	sums.addPart(column+1, high, anchor, minHigh, maxHigh)
+	sums.addPart(column, lowSum, lowAnchor, maxLow, maxLow)
+}
+
+// sumProducts returns the sum of the products of all columns, folded by 2^255 = 19.
+func sumProducts(listProducts func(column int) []limbProduct) (result element) {
+	var sums columnSums
+	for column := range 2 * limbCount {
+		for products := listProducts(column); len(products) > 0; {
+			size := min(len(products), maxGroupSize)
+			if anchor, _ := chooseAnchor(products[:size]); anchor == 0 {
+				size = 1
 			}
-			product[(i+j)%limbCount] = accumulateProduct(product[(i+j)%limbCount], a[i], b)
+			addGroup(&sums, column, products[:size])
+			products = products[size:]
+		}
+		if column >= limbCount {
+			result[column-limbCount] = addTimes19(sums.columns[column-limbCount], sums.columns[column])
 		}
 	}
-	return product
-}
-
-// multiplyFactors applies one level of Karatsuba's method to the low and the high halves.
-func (f avx2Field) multiplyFactors(a, b factor) element {
-	selectHalves := func(e factor, half int) factor { return func(index int) vector { return e(2*index + half) } }
-	sumHalves := func(e factor) factor {
-		return func(index int) vector { return f.addHalves(e(2*index), e(2*index+1)) }
-	}
-	low := f.convolveLimbs(selectHalves(a, 0), selectHalves(b, 0))
-	high := f.convolveLimbs(selectHalves(a, 1), selectHalves(b, 1))
-	mixed := f.convolveLimbs(sumHalves(a), sumHalves(b))
-	return mapLimbs(halfLimbCount, func(index int) vector {
-		column := index / 2
-		if index%2 == 1 {
-			return subtractSummands(mixed[column], addVectors(low[column], high[column]))
-		}
-		previous := high[(column+limbCount-1)%limbCount]
-		if column == 0 {
-			return addTimes19(low[column], addVectors(previous, previous))
-		}
-		return addVectors(low[column], addVectors(previous, previous))
+	modulus := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
+	correction := new(big.Int).Mod(new(big.Int).Neg(&sums.excess), modulus)
+	return mapLimbs(func(index int) vector {
+		limb := new(big.Int).Rsh(correction, uint(index*limbBits))
+		return target.addConstant(result[index], limb.And(limb, big.NewInt(limbMask)).Uint64())
 	})
 }
 
-// subtractSummands requires that sum and summands are sums of limb products, and that sum has all
-// the products of summands. Each bound is the same polynomial in the bounds of the limbs,
-// so the difference is not negative and its bound is the difference of the bounds.
-func subtractSummands(sum, summands vector) vector {
-	requireBound(summands, sum.bound)
-	difference := vector{asm.YMM(), sum.bound - summands.bound}
-	asm.VPSUBQ(summands.register, sum.register, difference.register)
-	return difference
+func (avx2Field) multiplyFactors(a, b factor) element {
+	return sumProducts(func(column int) (products []limbProduct) {
+		for i := max(0, column-limbCount+1); i <= min(column, limbCount-1); i++ {
+			products = append(products, limbProduct{a(i), b(column - i)})
+		}
+		return products
+	})
 }
 
-func (f avx2Field) squareFactor(a factor) element {
-	product := make(element, halfLimbCount)
-	for i := range halfLimbCount {
-		for j := i; j < halfLimbCount; j++ {
-			scale, rightScale := uint64(1+min(j-i, 1))<<(i&j&1), uint64(1)
-			if i+j >= halfLimbCount {
-				scale, rightScale = 19*scale, 19<<(j&1)
-			} else if scale == 4 {
-				rightScale = 2
+// squareFactor doubles one limb of each cross product, which is in range only for centered limbs.
+func (avx2Field) squareFactor(a factor) element {
+	var doubled element
+	return sumProducts(func(column int) (products []limbProduct) {
+		if column%2 == 0 {
+			products = append(products, limbProduct{a(column / 2), a(column / 2)})
+		}
+		for i := max(0, column-limbCount+1); 2*i < column; i++ {
+			if doubled[i].register == nil {
+				bounds := a(i).float
+				doubled[i] = makeFloat(asm.YMM(), floatRange{2 * bounds.low, 2 * bounds.high})
+				asm.VADDPD(a(i).register, a(i).register, doubled[i].register)
 			}
-			column := (i + j) % halfLimbCount
-			product[column] = accumulateProduct(product[column], f.scaleLimb(a(i), scale/rightScale), f.scaleLimb(a(j), rightScale))
+			products = append(products, limbProduct{doubled[i], a(column - i)})
 		}
-	}
-	return product
+		return products
+	})
 }
 
-// carryHalves runs two interleaved carry chains.
-func carryHalves(e element) element {
-	e = append(element{}, e...)
-	for _, index := range []int{0, 5, 1, 6, 2, 7, 3, 8, 4, 9, 5, 0} {
-		bitCount := getLimbBits(index, halfLimbCount)
-		carry := shiftRight(e[index], bitCount)
-		if e[index] = maskBits(e[index], bitCount); index == halfLimbCount-1 {
-			e[0] = addTimes19(e[0], carry)
-		} else {
-			e[index+1] = addVectors(e[index+1], carry)
-		}
-	}
-	return e
-}
-
-func (avx2Field) carryToFactor(e element, _ storedElement) factor { return carryHalves(e).getLimb }
-
-func (avx2Field) carryToStored(e element) element {
-	return carryWideLimbs(mapLimbs(limbCount, func(index int) vector {
-		limb := addVectors(e[2*index], shiftLeft(maskBits(e[2*index+1], highHalfBits), lowHalfBits))
-		carry := shiftRight(e[(2*index+halfLimbCount-1)%halfLimbCount], highHalfBits)
-		if index == 0 {
-			return addTimes19(limb, carry)
-		}
-		return addVectors(limb, carry)
-	}))
-}
-
-// generateAVX2SquareKernel keeps the halves in the frame between squarings. It alternates between
-// the vectors, which hide each other's carry chains.
+// generateAVX2SquareKernel keeps centered float64 limbs in out between squarings. It alternates between
+// the vectors, which hide each other's latency.
 func generateAVX2SquareKernel() {
-	const maxHalf = 1<<lowHalfBits + 1<<20
+	stateRange := floatRange{-maxRemainder, maxStoredLimb - maxRemainder}
 	beginFunction("squareBatch", "func(out, a *uint64, count, lanes int)")
-	f, frame := target.newField(), allocateAligned(2*fieldBatchBytes)
+	f := target.newField()
 	repeatForState := func(pointers []operand.Mem, emitBody func(state storedElement)) {
-		state := operand.Mem{Base: asm.GP64()}
-		asm.MOVQ(frame.Base, state.Base)
-		repeatForVectors(loadParameter("lanes"), append(pointers, state), func() { emitBody(getBatchElement(state)) })
+		out := loadPointer("out")
+		repeatForVectors(loadParameter("lanes"), append(pointers, out), func() { emitBody(getBatchElement(out)) })
 	}
-	storeHalves := func(state storedElement, e element) {
-		for _, half := range e {
-			requireBound(half, maxHalf)
+	storeState := func(state storedElement, e element) {
+		for index, limb := range mapLimbs(f.carryToFactor(e, state)) {
+			if bounds := limb.float; bounds.low < stateRange.low || bounds.high > stateRange.high {
+				panic(fmt.Sprintf("limb range %v exceeds %v", bounds, stateRange))
+			}
+			target.emitMove(limb.register, state.getLimbAddress(index))
 		}
-		storeElement(state, e)
 	}
-	readHalves := func(state storedElement) element {
-		return mapLimbs(halfLimbCount, func(index int) vector { return vector{declareReadOnly(state.getLimbAddress(index)), maxHalf} })
+	squareState := func(state storedElement) element {
+		return f.squareFactor(mapLimbs(func(index int) vector {
+			return makeFloat(declareReadOnly(state.getLimbAddress(index)), stateRange)
+		}).getLimb)
 	}
 	a := loadPointer("a")
-	repeatForState([]operand.Mem{a}, func(state storedElement) {
-		storeHalves(state, f.expandFactor(f.splitLimbs(getBatchElement(a).loadLimb)))
+	repeatForState([]operand.Mem{a}, func(state storedElement) { storeState(state, loadElement(getBatchElement(a))) })
+	repeatAllButLast(loadParameter("count"), func() {
+		repeatForState(nil, func(state storedElement) { storeState(state, squareState(state)) })
 	})
-	repeatBlock(loadParameter("count"), func() {
-		repeatForState(nil, func(state storedElement) { storeHalves(state, carryHalves(f.squareFactor(readHalves(state).getLimb))) })
-	})
-	out := loadPointer("out")
-	repeatForState([]operand.Mem{out}, func(state storedElement) {
-		halves := readHalves(state)
-		storeElement(getBatchElement(out), carryWideLimbs(mapLimbs(limbCount, func(index int) vector {
-			return addVectors(halves[2*index], shiftLeft(halves[2*index+1], lowHalfBits))
-		})))
-	})
+	repeatForState(nil, func(state storedElement) { storeElement(state, f.carryToStored(squareState(state))) })
 	endFunction()
 }

@@ -131,13 +131,13 @@ func generateBucketKernels() {
 	term := locateTerm(index)
 	// selectField broadcasts one field of the affine point, and another in the negative lanes.
 	selectField := func(positive, negative int) factor {
-		return c.splitLimbs(func(limb int) vector {
+		return c.convertStored(func(limb int) vector {
 			return target.broadcastSigned(getBatchElement(term.Offset(positive*fieldBatchBytes)).getLimbAddress(limb),
 				getBatchElement(term.Offset(negative*fieldBatchBytes)).getLimbAddress(limb), negativeLanes)
 		})
 	}
 	sum := getPoint(point)
-	c.addOperand(sum, selectField(0, 1), selectField(1, 0), selectField(2, 3), func() element { return c.expandFactor(c.loadFactor(sum.z)) })
+	c.addOperand(sum, selectField(0, 1), selectField(1, 0), selectField(2, 3), func() element { return loadElement(sum.z) })
 	scatterBuckets(buckets, point)
 	asm.INCQ(index)
 	asm.CMPQ(index, getParameterAddress("end"))

@@ -15,9 +15,8 @@ const (
 	fieldBatchBytes = limbCount * batchWidth * 8
 )
 
-// element holds one field element per lane, modulo p = 2^255 - 19: in five limbs as in memory,
-// or in ten limbs of alternately 26 and 25 bits.
-type element []vector
+// element holds one field element per lane, modulo p = 2^255 - 19.
+type element [limbCount]vector
 
 // factor emits the limb at index of an element that is small enough to be multiplied.
 type factor func(index int) vector
@@ -26,12 +25,10 @@ func (e element) getLimb(index int) vector { return e[index] }
 
 // field emits the multiplications of one target. Their results are not carried.
 type field interface {
-	// splitLimbs converts five stored limbs to a factor.
-	splitLimbs(stored factor) factor
+	// convertStored converts five stored limbs to a factor.
+	convertStored(stored factor) factor
 	multiplyFactors(a, b factor) element
 	squareFactor(a factor) element
-	// expandFactor converts a to the representation of products.
-	expandFactor(a factor) element
 	// carryToFactor may keep its result in scratch.
 	carryToFactor(e element, scratch storedElement) factor
 	// carryToStored returns five limbs that may be stored.
@@ -58,14 +55,14 @@ func (s storedElement) getLimbAddress(index int) operand.Mem { return s.base.Off
 
 func (s storedElement) loadLimb(index int) vector { return loadLimb(s.getLimbAddress(index)) }
 
-func mapLimbs(count int, compute func(index int) vector) (result element) {
-	for index := range count {
-		result = append(result, compute(index))
+func mapLimbs(compute func(index int) vector) (result element) {
+	for index := range result {
+		result[index] = compute(index)
 	}
 	return result
 }
 
-func loadElement(source storedElement) element { return mapLimbs(limbCount, source.loadLimb) }
+func loadElement(source storedElement) element { return mapLimbs(source.loadLimb) }
 
 func storeElement(destination storedElement, e element) {
 	for index, limb := range e {
@@ -73,24 +70,15 @@ func storeElement(destination storedElement, e element) {
 	}
 }
 
-// getLimbBits returns the width of the limb at index among count limbs.
-func getLimbBits(index, count int) int {
-	return (255*(index+1)+count-1)/count - (255*index+count-1)/count
-}
-
 func addElements(a, b element) element {
-	return mapLimbs(len(a), func(index int) vector { return addVectors(a[index], b[index]) })
+	return mapLimbs(func(index int) vector { return addVectors(a[index], b[index]) })
 }
 
 func doubleElement(a element) element { return addElements(a, a) }
 
 // subtractElements returns a + 2^shift * p - b, with the smallest shift for which no limb is negative.
 func subtractElements(a, b element) element {
-	modulus := make([]uint64, len(b))
-	for index := range modulus {
-		modulus[index] = 1<<getLimbBits(index, len(b)) - 1
-	}
-	modulus[0] -= 18
+	modulus := [limbCount]uint64{limbMask - 18, limbMask, limbMask, limbMask, limbMask}
 	for index := range modulus {
 		for modulus[index] < b[index].bound {
 			for other, limb := range modulus {
@@ -98,12 +86,13 @@ func subtractElements(a, b element) element {
 			}
 		}
 	}
-	return mapLimbs(len(b), func(index int) vector { return subtractBiased(a[index], b[index], modulus[index]) })
+	return mapLimbs(func(index int) vector { return subtractBiased(a[index], b[index], modulus[index]) })
 }
 
 // carryLimbs moves the bits above 51 of each of five limbs to the next one, all at once.
 func carryLimbs(e element, mask vector, addTimes19 func(sum, addend vector) vector) element {
-	return mapLimbs(limbCount, func(index int) vector {
+	e = mapLimbs(func(index int) vector { return materializeOffset(e[index]) })
+	return mapLimbs(func(index int) vector {
 		limb, carry := maskVector(e[index], mask), shiftRight(e[(index+limbCount-1)%limbCount], limbBits)
 		if index > 0 {
 			return addVectors(limb, carry)
@@ -124,6 +113,6 @@ func generateBinaryKernel(name string, compute func(f field, a, b storedElement)
 
 func generateMultiplyKernel() {
 	generateBinaryKernel("multiplyBatch", func(f field, a, b storedElement) element {
-		return f.carryToStored(f.multiplyFactors(f.splitLimbs(a.loadLimb), f.splitLimbs(b.loadLimb)))
+		return f.carryToStored(f.multiplyFactors(f.convertStored(a.loadLimb), f.convertStored(b.loadLimb)))
 	})
 }

@@ -22,8 +22,10 @@ func defineConstant(value uint64) operand.Mem {
 
 func (ifma) loadConstant(value uint64) reg.VecVirtual { return broadcastWord(defineConstant(value)) }
 
-func (ifma) emitAddConstant(value uint64, source, destination reg.VecVirtual) {
-	asm.VPADDQ_BCST(defineConstant(value), source, destination)
+func (ifma) addConstant(v vector, value uint64) vector {
+	sum := vector{register: asm.ZMM(), bound: addBounds(v.bound, value)}
+	asm.VPADDQ_BCST(defineConstant(value), v.register, sum.register)
+	return sum
 }
 
 // lanePairs lists the two buckets whose limbs share a register before the transposition.
@@ -68,7 +70,7 @@ func (ifma) findNegativeLanes(scalar, signBit operand.Mem) reg.Register {
 }
 
 func (ifma) broadcastSigned(positive, negative operand.Mem, negativeLanes reg.Register) vector {
-	result := vector{broadcastWord(positive), maxStoredLimb}
+	result := vector{register: broadcastWord(positive), bound: maxStoredLimb}
 	asm.VPBROADCASTQ(negative, negativeLanes, result.register)
 	return result
 }

@@ -8,14 +8,15 @@ import (
 	"github.com/mmcloughlin/avo/operand"
 )
 
+// maxFactor is the largest value that an IFMA instruction reads in full.
+const maxFactor = 1<<52 - 1
+
 // ifmaField multiplies in the five stored limbs. It holds two constants in registers.
 type ifmaField struct{ mask, nineteen vector }
 
 func (ifma) newField() field { return ifmaField{makeConstant(limbMask), makeConstant(19)} }
 
-func (ifmaField) splitLimbs(stored factor) factor { return stored }
-
-func (ifmaField) expandFactor(a factor) element { return mapLimbs(limbCount, a) }
+func (ifmaField) convertStored(stored factor) factor { return stored }
 
 func (f ifmaField) carryToStored(e element) element {
 	return carryLimbs(e, f.mask, func(sum, addend vector) vector {
@@ -51,14 +52,14 @@ func (c *columns) doubleColumns() {
 
 // foldColumns applies 2^255 = 19. The result is not carried.
 func (f ifmaField) foldColumns(c *columns) element {
-	return mapLimbs(limbCount, func(index int) vector { return addVectors(c[index], multiplyWide(c[index+limbCount], f.nineteen)) })
+	return mapLimbs(func(index int) vector { return addVectors(c[index], multiplyWide(c[index+limbCount], f.nineteen)) })
 }
 
 // multiplyFactors sums the high parts, doubles
 // them and adds the low parts, so a column needs one register.
 func (f ifmaField) multiplyFactors(left, right factor) element {
 	var product columns
-	a := f.expandFactor(left)
+	a := mapLimbs(left)
 	for j := range limbCount {
 		b := right(j)
 		for i := range limbCount {
@@ -79,7 +80,7 @@ func (f ifmaField) multiplyFactors(left, right factor) element {
 // 2*(2*(high cross terms) + low cross terms + high squares) + low squares.
 func (f ifmaField) squareFactor(base factor) element {
 	var product columns
-	a := f.expandFactor(base)
+	a := mapLimbs(base)
 	for i := range limbCount {
 		for j := i + 1; j < limbCount; j++ {
 			product.getColumn(i+j+1).accumulateHigh(a[i], a[j])
@@ -118,7 +119,7 @@ func generateIFMASquareKernel() {
 }
 
 func makeZero() vector {
-	zero := vector{asm.ZMM(), 0}
+	zero := vector{register: asm.ZMM(), bound: 0}
 	// avo's own VPXORQ counts as a read, which would keep the register live from the function's entry.
 	operands := []operand.Op{zero.register, zero.register, zero.register}
 	asm.Instruction(&ir.Instruction{Opcode: "VPXORQ", Operands: operands, Outputs: operands[:1], ISA: []string{"AVX512F"}})
@@ -127,19 +128,19 @@ func makeZero() vector {
 
 // multiplyWide returns the 64-bit product of a and b.
 func multiplyWide(a, b vector) vector {
-	product := vector{asm.ZMM(), multiplyBounds(a.bound, b.bound)}
+	product := vector{register: asm.ZMM(), bound: multiplyBounds(a.bound, b.bound)}
 	asm.VPMULLQ(a.register, b.register, product.register)
 	return product
 }
 
 // getProductBounds returns bounds on the low and the high 52 bits of a*b.
 func getProductBounds(a, b vector) (lowBound, highBound uint64) {
-	requireBound(a, maxStoredLimb)
-	requireBound(b, maxStoredLimb)
+	requireBound(a, maxFactor)
+	requireBound(b, maxFactor)
 	high, low := bits.Mul64(a.bound, b.bound)
 	highBound = high<<12 | low>>52
 	if highBound != 0 {
-		return maxStoredLimb, highBound
+		return maxFactor, highBound
 	}
 	return low, 0
 }

@@ -8,11 +8,11 @@ import (
 // generateLinearKernels emits the field kernels without a multiplication. They take under 2% of
 // a decompression, so both verifiers use the AVX2 versions.
 func generateLinearKernels() {
-	generateBinaryKernel("addBatch", func(_ field, a, b storedElement) element {
-		return carryWideLimbs(addElements(loadElement(a), loadElement(b)))
+	generateBinaryKernel("addBatch", func(f field, a, b storedElement) element {
+		return f.carryToStored(addElements(loadElement(a), loadElement(b)))
 	})
-	generateBinaryKernel("subtractBatch", func(_ field, a, b storedElement) element {
-		return carryWideLimbs(subtractElements(loadElement(a), loadElement(b)))
+	generateBinaryKernel("subtractBatch", func(f field, a, b storedElement) element {
+		return f.carryToStored(subtractElements(loadElement(a), loadElement(b)))
 	})
 	generateSelectKernel()
 	generateClassifyKernel()
@@ -20,8 +20,8 @@ func generateLinearKernels() {
 
 // canonicalizeElement returns the representative in [0, p). After the carry the
 // value v is below 2p, so it is v - q*p with q = (v + 19) >> 255.
-func canonicalizeElement(e element) element {
-	e = carryWideLimbs(e)
+func canonicalizeElement(f field, e element) element {
+	e = f.carryToStored(e)
 	quotient := makeConstant(19)
 	for _, limb := range e {
 		quotient = shiftRight(addVectors(limb, quotient), limbBits)
@@ -31,7 +31,7 @@ func canonicalizeElement(e element) element {
 	for index := 1; index < limbCount; index++ {
 		e[index] = addVectors(e[index], shiftRight(e[index-1], limbBits))
 	}
-	return mapLimbs(limbCount, func(index int) vector { return maskVector(e[index], makeConstant(limbMask)) })
+	return mapLimbs(func(index int) vector { return maskVector(e[index], makeConstant(limbMask)) })
 }
 
 func generateSelectKernel() {
@@ -47,7 +47,7 @@ func generateSelectKernel() {
 		signs := asm.YMM()
 		asm.VPSLLVQ(defineTable("laneShiftCounts", shiftCounts...).Offset(offset), lanes, signs)
 		destination, source := getBatchElement(out.Offset(offset)), getBatchElement(a.Offset(offset))
-		storeElement(destination, mapLimbs(limbCount, func(index int) vector {
+		storeElement(destination, mapLimbs(func(index int) vector {
 			return blendVectors(destination.loadLimb(index), source.loadLimb(index), signs)
 		}))
 	}
@@ -61,7 +61,7 @@ func generateClassifyKernel() {
 		asm.MOVQ(operand.U32(0), result)
 	}
 	repeatForVectors(loadInteger(batchWidth), []operand.Mem{a}, func() {
-		e := canonicalizeElement(loadElement(getBatchElement(a)))
+		e := canonicalizeElement(target.newField(), loadElement(getBatchElement(a)))
 		sum, signs := e[0], [2]reg.VecVirtual{asm.YMM(), asm.YMM()}
 		for _, limb := range e[1:] {
 			sum = addVectors(sum, limb)

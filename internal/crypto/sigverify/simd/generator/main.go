@@ -54,7 +54,8 @@ func main() {
 		log.Fatalf("-target is %q, expected IFMA or AVX2", targetName)
 	}
 	generateMultiplyKernel()
-	generatePointKernels()
+	generateAddKernel()
+	generateSingleKernel()
 	generateBucketKernels()
 	generateHashKernel()
 	os.Exit(build.Main(flags.Config(), asm))
@@ -119,6 +120,14 @@ func repeatBlock(counter reg.Register, emitBody func()) {
 	emitBody()
 	asm.DECQ(counter)
 	asm.JNZ(operand.LabelRef(label))
+}
+
+// repeatAllButLast emits a loop that runs emitBody counter - 1 times. counter must be positive.
+func repeatAllButLast(counter reg.Register, emitBody func()) {
+	asm.DECQ(counter)
+	asm.JZ(operand.LabelRef("last"))
+	repeatBlock(counter, emitBody)
+	asm.Label("last")
 }
 
 // repeatForVectors emits a loop that runs emitBody once for each vector of the first lanes lanes,

@@ -32,7 +32,7 @@ const curveScratchBytes = 4 * elementBytes
 
 func newCurve(scratch operand.Mem) *curve { return &curve{field: target.newField(), scratch: scratch} }
 
-func (c *curve) loadFactor(source storedElement) factor { return c.splitLimbs(source.loadLimb) }
+func (c *curve) loadFactor(source storedElement) factor { return c.convertStored(source.loadLimb) }
 
 func (c *curve) storeCarried(destination storedElement, e element) {
 	storeElement(destination, c.carryToStored(e))
@@ -44,12 +44,9 @@ func (c *curve) carryDifferenceAndSum(a, b element, scratchIndex int) (differenc
 		c.carryToFactor(addElements(a, b), getElement(c.scratch, scratchIndex+1))
 }
 
-// finishPoint starts with T because E and H are ready before F and G. Doubling
-// does not read T, so all but the last of a series skip it.
-func (c *curve) finishPoint(out storedPoint, includeT bool) {
-	if includeT {
-		c.storeCarried(out.t, c.multiplyFactors(c.e, c.h))
-	}
+// finishPoint starts with T because E and H are ready before F and G.
+func (c *curve) finishPoint(out storedPoint) {
+	c.storeCarried(out.t, c.multiplyFactors(c.e, c.h))
 	y, x := c.multiplyFactors(c.g, c.h), c.multiplyFactors(c.e, c.f)
 	c.storeCarried(out.yMinusX, subtractElements(y, x))
 	c.storeCarried(out.yPlusX, addElements(y, x))
@@ -63,41 +60,18 @@ func (c *curve) addOperand(p storedPoint, yMinusX, yPlusX, scaledT factor, getZP
 	c.e, c.h = c.carryDifferenceAndSum(sumProduct, differenceProduct, 0)
 	tProduct := c.multiplyFactors(scaledT, c.loadFactor(p.t))
 	c.f, c.g = c.carryDifferenceAndSum(doubleElement(getZProduct()), tProduct, 2)
-	c.finishPoint(p, true)
+	c.finishPoint(p)
 }
 
-// doublePoint uses E = 4XY, H = 2(Y^2 + X^2), G = 2(Y^2 - X^2) and F = 4Z^2 - G.
-func (c *curve) doublePoint(p storedPoint, includeT bool) {
-	c.e, c.h = c.carryDifferenceAndSum(c.squareFactor(c.loadFactor(p.yPlusX)), c.squareFactor(c.loadFactor(p.yMinusX)), 0)
-	g := doubleElement(c.multiplyFactors(c.loadFactor(p.yMinusX), c.loadFactor(p.yPlusX)))
-	zSquared := c.squareFactor(c.loadFactor(p.z))
-	c.g = c.carryToFactor(g, getElement(c.scratch, 2))
-	c.f = c.carryToFactor(subtractElements(doubleElement(doubleElement(zSquared)), g), getElement(c.scratch, 3))
-	c.finishPoint(p, includeT)
-}
-
-func generatePointKernels() {
-	beginFunction("addPoints", "func(sum, addend, twoD *uint64, lanes int)")
+func generateAddKernel() {
+	beginFunction("addPoints", "func(sum, addend, twoD *uint64)")
 	c := newCurve(allocateAligned(curveScratchBytes))
 	sumAddress, addendAddress, twoD := loadPointer("sum"), loadPointer("addend"), getBatchElement(loadPointer("twoD"))
-	repeatForVectors(loadParameter("lanes"), []operand.Mem{sumAddress, addendAddress}, func() {
+	repeatForVectors(loadInteger(laneCount), []operand.Mem{sumAddress, addendAddress}, func() {
 		sum, addend := getPoint(sumAddress), getPoint(addendAddress)
 		scaledT := c.carryToFactor(c.multiplyFactors(c.loadFactor(addend.t), c.loadFactor(twoD)), getElement(c.scratch, 3))
 		c.addOperand(sum, c.loadFactor(addend.yMinusX), c.loadFactor(addend.yPlusX), scaledT,
 			func() element { return c.multiplyFactors(c.loadFactor(sum.z), c.loadFactor(addend.z)) })
-	})
-	endFunction()
-
-	beginFunction("doublePoints", "func(point *uint64, count, lanes int)")
-	c = newCurve(allocateAligned(curveScratchBytes))
-	address := loadPointer("point")
-	repeatForVectors(loadParameter("lanes"), []operand.Mem{address}, func() {
-		counter := loadParameter("count")
-		asm.DECQ(counter)
-		asm.JZ(operand.LabelRef("last"))
-		repeatBlock(counter, func() { c.doublePoint(getPoint(address), false) })
-		asm.Label("last")
-		c.doublePoint(getPoint(address), true)
 	})
 	endFunction()
 }

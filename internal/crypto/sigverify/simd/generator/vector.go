@@ -8,8 +8,8 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// maxStoredLimb is the largest limb in memory, and the largest value that an IFMA instruction reads in full.
-const maxStoredLimb = 1<<52 - 1
+// maxStoredLimb is the largest limb in memory.
+const maxStoredLimb = 1<<limbBits + 1<<18 - 1
 
 // vectorInstructions emits the operations on 64-bit lanes whose opcodes differ between targets.
 type vectorInstructions interface {
@@ -19,7 +19,7 @@ type vectorInstructions interface {
 	emitAnd(a, b, destination operand.Op)
 	// loadConstant returns a register with value in every lane. It must not be overwritten.
 	loadConstant(value uint64) reg.VecVirtual
-	emitAddConstant(value uint64, source, destination reg.VecVirtual)
+	addConstant(v vector, value uint64) vector
 }
 
 // vector is a register of 64-bit lanes with an upper bound on every lane. All limb
@@ -28,6 +28,20 @@ type vectorInstructions interface {
 type vector struct {
 	register reg.VecVirtual
 	bound    uint64
+	// offset is yet to be added: a lane's value is its register plus offset, modulo 2^64.
+	offset uint64
+	// float replaces bound and offset if the lanes hold float64 values.
+	float *floatRange
+}
+
+// materializeOffset returns v with an offset of zero.
+func materializeOffset(v vector) vector {
+	if v.offset == 0 {
+		return v
+	}
+	result := vector{register: target.newRegister(), bound: v.bound}
+	asm.VPADDQ(target.loadConstant(v.offset), v.register, result.register)
+	return result
 }
 
 func requireBound(v vector, limit uint64) {
@@ -52,7 +66,9 @@ func multiplyBounds(a, b uint64) uint64 {
 	return low
 }
 
-func makeConstant(value uint64) vector { return vector{target.loadConstant(value), value} }
+func makeConstant(value uint64) vector {
+	return vector{register: target.loadConstant(value), bound: value}
+}
 
 func loadRegister(address operand.Mem) reg.VecVirtual {
 	register := target.newRegister()
@@ -60,15 +76,17 @@ func loadRegister(address operand.Mem) reg.VecVirtual {
 	return register
 }
 
-func loadLimb(address operand.Mem) vector { return vector{loadRegister(address), maxStoredLimb} }
+func loadLimb(address operand.Mem) vector {
+	return vector{register: loadRegister(address), bound: maxStoredLimb}
+}
 
 func storeLimb(address operand.Mem, limb vector) {
 	requireBound(limb, maxStoredLimb)
-	target.emitMove(limb.register, address)
+	target.emitMove(materializeOffset(limb).register, address)
 }
 
 func addVectors(a, b vector) vector {
-	sum := vector{target.newRegister(), addBounds(a.bound, b.bound)}
+	sum := vector{register: target.newRegister(), bound: addBounds(a.bound, b.bound), offset: a.offset + b.offset}
 	asm.VPADDQ(a.register, b.register, sum.register)
 	return sum
 }
@@ -76,26 +94,26 @@ func addVectors(a, b vector) vector {
 // subtractBiased returns a + bias - b.
 func subtractBiased(a, b vector, bias uint64) vector {
 	requireBound(b, bias)
-	difference := vector{target.newRegister(), addBounds(a.bound, bias)}
-	target.emitAddConstant(bias, a.register, difference.register)
-	asm.VPSUBQ(b.register, difference.register, difference.register)
+	a = target.addConstant(a, bias)
+	difference := vector{register: target.newRegister(), bound: a.bound, offset: a.offset - b.offset}
+	asm.VPSUBQ(b.register, a.register, difference.register)
 	return difference
 }
 
 func shiftRight(v vector, count int) vector {
-	shifted := vector{target.newRegister(), v.bound >> count}
-	asm.VPSRLQ(operand.U8(count), v.register, shifted.register)
+	shifted := vector{register: target.newRegister(), bound: v.bound >> count}
+	asm.VPSRLQ(operand.U8(count), materializeOffset(v).register, shifted.register)
 	return shifted
 }
 
 func shiftLeft(v vector, count int) vector {
-	shifted := vector{target.newRegister(), multiplyBounds(v.bound, 1<<count)}
+	shifted := vector{register: target.newRegister(), bound: multiplyBounds(v.bound, 1<<count), offset: v.offset << count}
 	asm.VPSLLQ(operand.U8(count), v.register, shifted.register)
 	return shifted
 }
 
 func maskVector(v, mask vector) vector {
-	masked := vector{target.newRegister(), min(v.bound, mask.bound)}
-	target.emitAnd(v.register, mask.register, masked.register)
+	masked := vector{register: target.newRegister(), bound: min(v.bound, mask.bound)}
+	target.emitAnd(materializeOffset(v).register, mask.register, masked.register)
 	return masked
 }
