@@ -102,7 +102,7 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 func (r *segmentReader) fetchPage(ctx context.Context, target *node, from api.Position) (entries []api.HistoryEntry, next *api.Position, _ error) {
 	response, err := target.getService().ListAccountTransfers(ctx, connect.NewRequest(&bulrushv1.ListAccountTransfersRequest{
 		Address: r.address.String(), From: convert.EncodePosition(&from), ToHeight: uint64(r.later.Height),
-		Limit: api.MaxHistoryLimit, WithPath: !r.client.skipProofs,
+		Limit: api.MaxHistoryLimit, WithPath: !r.client.skipProofs, ThresholdPercent: uint32(DefaultThreshold),
 	}))
 	if err != nil {
 		return nil, nil, err

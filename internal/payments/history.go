@@ -25,13 +25,13 @@ func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryR
 	if s.accountIndex == nil {
 		return api.HistoryPage{}, errNoArchive
 	}
-	current := s.report.Load()
-	page, err := s.readFinalHistory(ctx, request, current, s.config.Threshold)
-	if err != nil || page.Next != nil || request.ToHeight != 0 || s.config.Threshold <= chain.NetworkThreshold {
+	current, threshold := s.report.Load(), cmp.Or(request.Threshold, s.config.Threshold)
+	page, err := s.readFinalHistory(ctx, request, current, threshold)
+	if err != nil || page.Next != nil || request.ToHeight != 0 || threshold <= chain.NetworkThreshold {
 		return page, err
 	}
 	// Clients may have been told that later transfers are final.
-	next := api.Position{Height: current.heights[s.config.Threshold] + 1}
+	next := api.Position{Height: current.heights[threshold] + 1}
 	isPastEnd := max(request.From.Height, 1) >= next.Height
 	if isPastEnd {
 		next = request.From
@@ -41,13 +41,13 @@ func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryR
 		return page, nil
 	}
 	err = waitWithTimeout(ctx, &api.UnavailableError{Reason: api.ReasonNoQuorum}, func(ctx context.Context) error {
-		return s.WaitUntilFinal(ctx, current.heights[chain.NetworkThreshold], s.config.Threshold)
+		return s.WaitUntilFinal(ctx, current.heights[chain.NetworkThreshold], threshold)
 	})
 	switch {
 	case isPastEnd && err != nil:
-		return api.HistoryPage{}, fmt.Errorf("later blocks have not reached this node's threshold of %d%%: %w", s.config.Threshold, err)
+		return api.HistoryPage{}, fmt.Errorf("later blocks have not reached the threshold of %d%%: %w", threshold, err)
 	case isPastEnd:
-		return s.readFinalHistory(ctx, request, s.report.Load(), s.config.Threshold)
+		return s.readFinalHistory(ctx, request, s.report.Load(), threshold)
 	case err != nil:
 		page.Next = &next
 	}

@@ -82,6 +82,11 @@ func TestHistoryDoesNotEndBeforeTransfersThatStayBelowTheNodeThreshold(t *testin
 	if page, err := node.ListAccountTransfers(t.Context(), api.HistoryRequest{Address: pooltest.GetAddress(9), Limit: 1}); err != nil || page.Next != nil {
 		t.Errorf("the history of an unused account continues at %+v with error %v", page.Next, err)
 	}
+	// A client that proves a history also counts the entries after its range, up to the latest state.
+	counted := api.HistoryRequest{Address: request.Address, Limit: request.Limit, ToHeight: 2, Threshold: chain.NetworkThreshold}
+	if page, err := node.ListAccountTransfers(t.Context(), counted); err != nil || len(page.Entries) != 2 || page.Next != nil {
+		t.Errorf("the page at 33%% is %+v with error %v, expected 2 entries", page, err)
+	}
 	node.reportFinal(66)
 	if page, err := node.ListAccountTransfers(t.Context(), request); err != nil || len(page.Entries) != 1 || page.Next != nil {
 		t.Errorf("the last page is %+v with error %v, expected 1 entry", page, err)

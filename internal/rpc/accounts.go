@@ -61,7 +61,7 @@ func (s *service) GetAccountProofs(
 		return nil, err
 	}
 	height := chain.Height(request.Msg.GetHeight())
-	if err := s.waitForHeight(ctx, height); err != nil {
+	if err := s.waitForHeight(ctx, height, s.backend.GetStatus().Threshold); err != nil {
 		return nil, err
 	}
 	earlier, later, err := s.backend.ProveEnclosingStates(ctx, address, height)
@@ -71,13 +71,12 @@ func (s *service) GetAccountProofs(
 	return connect.NewResponse(&bulrushv1.GetAccountProofsResponse{Earlier: convert.EncodeAccountProof(earlier), Later: convert.EncodeAccountProof(later)}), nil
 }
 
-// waitForHeight waits until height is final at the node's threshold. The client may have the height from another node.
-func (s *service) waitForHeight(ctx context.Context, height chain.Height) error {
+// waitForHeight waits until height is final at threshold. The client may have the height from another node.
+func (s *service) waitForHeight(ctx context.Context, height chain.Height, threshold chain.Percent) error {
 	ctx, cancel := context.WithTimeout(ctx, api.DefaultTimeout)
 	defer cancel()
-	threshold := s.backend.GetStatus().Threshold
 	if err := s.backend.WaitUntilFinal(ctx, height, threshold); err != nil {
-		return convert.EncodeError(fmt.Errorf("%w: height %d has not reached the node's threshold of %d%%", err, height, threshold))
+		return convert.EncodeError(fmt.Errorf("%w: height %d has not reached the threshold of %d%%", err, height, threshold))
 	}
 	return nil
 }

@@ -25,13 +25,14 @@ func (s *service) ListAccountTransfers(
 	if query.Limit > api.MaxHistoryLimit {
 		limitErr = fmt.Errorf("limit is %d, expected at most %d", query.Limit, api.MaxHistoryLimit)
 	}
-	var addressErr error
+	var addressErr, thresholdErr error
+	query.Threshold, thresholdErr = parseThreshold(cmp.Or(request.Msg.GetThresholdPercent(), uint32(s.backend.GetStatus().Threshold)))
 	query.Address, _, addressErr = convert.ParseAddress(s.network.ChainID, request.Msg.GetAddress(), "address")
-	if err := checkArguments(limitErr, addressErr); err != nil {
+	if err := checkArguments(limitErr, addressErr, thresholdErr); err != nil {
 		return nil, err
 	}
 	if query.ToHeight != 0 {
-		if err := s.waitForHeight(ctx, query.ToHeight); err != nil {
+		if err := s.waitForHeight(ctx, query.ToHeight, query.Threshold); err != nil {
 			return nil, err
 		}
 	}
@@ -39,7 +40,7 @@ func (s *service) ListAccountTransfers(
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}
-	response.IsStale = !s.isCurrent(max(s.backend.GetStatus().Threshold, chain.NetworkThreshold))
+	response.IsStale = !s.isCurrent(max(query.Threshold, chain.NetworkThreshold))
 	return connect.NewResponse(response), nil
 }
 
@@ -48,7 +49,7 @@ func (s *service) readHistoryPage(
 	ctx context.Context, query api.HistoryRequest, withPath bool,
 ) (*bulrushv1.ListAccountTransfersResponse, error) {
 	// Final heights never fall, so the page covers at least this one.
-	finalHeight := cmp.Or(query.ToHeight, s.backend.GetFinalHeight(s.backend.GetStatus().Threshold))
+	finalHeight := cmp.Or(query.ToHeight, s.backend.GetFinalHeight(query.Threshold))
 	page, err := s.backend.ListAccountTransfers(ctx, query)
 	if err != nil {
 		return nil, err

@@ -112,8 +112,10 @@ type HistoryRequest struct {
 	Address chain.PublicKey
 	From    Position
 	Limit   int
-	// ToHeight, unless it is 0, is the last height. It must be final at the node's threshold.
+	// ToHeight, unless it is 0, is the last height. It must be final at Threshold.
 	ToHeight chain.Height
+	// Threshold is that of the entries; 0 selects the node's.
+	Threshold chain.Percent
 }
 
 // HistoryEntry is an entry with its Transfer, or else the CollectedFees of a block.

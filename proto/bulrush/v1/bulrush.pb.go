@@ -1875,9 +1875,11 @@ type ListAccountTransfersRequest struct {
 	Limit    uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	WithPath bool   `protobuf:"varint,4,opt,name=with_path,json=withPath,proto3" json:"with_path,omitempty"`
 	// Unless it is 0, the call waits until this height is final, and the last page ends with it.
-	ToHeight      uint64 `protobuf:"varint,5,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ToHeight uint64 `protobuf:"varint,5,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
+	// 0 selects the node's own threshold.
+	ThresholdPercent uint32 `protobuf:"varint,6,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListAccountTransfersRequest) Reset() {
@@ -1941,6 +1943,13 @@ func (x *ListAccountTransfersRequest) GetWithPath() bool {
 func (x *ListAccountTransfersRequest) GetToHeight() uint64 {
 	if x != nil {
 		return x.ToHeight
+	}
+	return 0
+}
+
+func (x *ListAccountTransfersRequest) GetThresholdPercent() uint32 {
+	if x != nil {
+		return x.ThresholdPercent
 	}
 	return 0
 }
@@ -3866,13 +3875,14 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05later\x18\x02 \x01(\v2\x18.bulrush.v1.AccountProofR\x05later\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xb1\x01\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xde\x01\n" +
 	"\x1bListAccountTransfersRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12(\n" +
 	"\x04from\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04from\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
 	"\twith_path\x18\x04 \x01(\bR\bwithPath\x12\x1b\n" +
-	"\tto_height\x18\x05 \x01(\x04R\btoHeight\"\xbd\x01\n" +
+	"\tto_height\x18\x05 \x01(\x04R\btoHeight\x12+\n" +
+	"\x11threshold_percent\x18\x06 \x01(\rR\x10thresholdPercent\"\xbd\x01\n" +
 	"\x1cListAccountTransfersResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.bulrush.v1.PositionedEntryR\aentries\x12(\n" +
 	"\x04next\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04next\x12!\n" +
