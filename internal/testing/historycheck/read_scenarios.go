@@ -255,6 +255,7 @@ func runDamagedSegment(c *Cluster) {
 	}
 }
 
+// runLostBlocks deletes every copy of the blocks. The chain must stall and name the cause, unless one validator keeps them.
 func runLostBlocks(c *Cluster) {
 	c.startNetwork(Topology{Nodes: buildEqualNodes(4)[:4], EraRounds: 16})
 	_, result := c.nodes[0].finalizeTransfer(0)
@@ -265,8 +266,15 @@ func runLostBlocks(c *Cluster) {
 		node.removeData("blocks")
 	}
 	startNodes(c.nodes...)
-	if !c.probeFinality(25*time.Second, c.nodes...) {
-		c.nodes[0].recordFailure("blocks-gone: the look-up of the final transfer gives %q", c.nodes[0].callMethod("LookupTransfer", Request{ID: result.ID}).Response.Message)
+	if c.options.isControl {
+		c.requireRepair()
+	} else if !waitUntil(25*time.Second, func() bool {
+		return strings.Contains(c.nodes[0].getStatus().Reason, "no connected validator has block 1 ")
+	}) {
+		c.nodes[0].recordFailure("stall-without-cause: the status does not name the lost block")
+	}
+	if response := c.nodes[0].callMethod("LookupTransfer", Request{ID: result.ID}).Response; response.Code == "not_found" {
+		c.nodes[0].recordFailure("final-transfer-denied: %s", response.Message)
 	}
 	c.logStatuses()
 }
