@@ -46,7 +46,7 @@ var plantedProofBugs = []plantedBug{
 	},
 	{
 		name: "attest levels outside the proposal's downset", path: "internal/consensus/finality/claims.go",
-		original: "b.citations.getCitedFrom(base, slot)", replacement: "units.creators",
+		original: "units.creators, groups.getCitedFrom(slot))", replacement: "units.creators, units.creators); _ = groups",
 		suite: "scramble", expectedChecks: "summit_proof",
 	},
 	{

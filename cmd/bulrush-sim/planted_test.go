@@ -36,9 +36,12 @@ var plantedBugs = []plantedBug{
 				senders := newBitmap(len(b.weights))
 				senders.setIntersection(first.senders, b.senders)
 				for sender := range senders.iterateValidators() {
-					earlierCount := b.citations.openBoundary(first.slot).earlierCounts[sender]
-					unitCount := max(panorama.GetEntries()[sender], earlierCount) - earlierCount
-					citedWeight += b.weights[sender] * chain.Weight(unitCount)
+					units := b.votes.graph.GetChain(sender)
+					for _, unit := range units[:min(int(panorama.GetEntries()[sender]), len(units))] {
+						if unit.Body.GetSlot() >= first.slot {
+							citedWeight += b.weights[sender]
+						}
+					}
 				}
 			}`,
 		suite: "scramble", expectedChecks: "order|halt|summit_proof",

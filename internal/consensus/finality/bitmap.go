@@ -12,7 +12,9 @@ import (
 // detector have one length.
 type bitmap []uint64
 
-func newBitmap(validatorCount int) bitmap { return make(bitmap, (validatorCount+63)/64) }
+func countWords(validatorCount int) int { return (validatorCount + 63) / 64 }
+
+func newBitmap(validatorCount int) bitmap { return make(bitmap, countWords(validatorCount)) }
 
 func (b bitmap) addValidator(validator chain.ValidatorIndex) {
 	b[validator/64] |= 1 << (validator % 64)

@@ -7,113 +7,106 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 )
 
-// slotBoundary turns entries into slots for one slot: on a first chain, an entry is at or after that
-// slot if and only if it exceeds the number of earlier units.
-type slotBoundary struct {
-	slot chain.Slot
-	// earlierCounts has, for each validator, the number of its first-chain units before slot.
-	earlierCounts []dag.Entry
-	// citedOffsets locates the result of getCitedFrom for each panorama in citedWords.
-	citedOffsets map[*dag.Panorama]int
-	citedWords   []uint64
-	isUsed       bool
+// noSlot stands for an entry that cites no unit.
+const noSlot = ^chain.Slot(0)
+
+// citedSlots groups the entries of one panorama by the slot of the cited unit. A pipelined round has
+// about ten groups. The bits of equivocators are arbitrary.
+type citedSlots struct {
+	panorama *dag.Panorama
+	// slots descend. words has an empty bitmap, and then for each slot that of the entries at or after it.
+	slots     []chain.Slot
+	words     []uint64
+	wordCount int
 }
 
-// citationIndex finds the validators that a panorama cites at or after a slot. It keeps the results
-// for the slots that the searches of the last round have used.
+// getCitedFrom returns the validators whose entry is at or after slot.
+func (c *citedSlots) getCitedFrom(slot chain.Slot) bitmap {
+	count := 0
+	for count < len(c.slots) && c.slots[count] >= slot {
+		count++
+	}
+	return c.words[count*c.wordCount:][:c.wordCount]
+}
+
+// citationIndex computes and caches the citedSlots of panoramas without reading a cited unit.
 type citationIndex struct {
 	graph *dag.DAG
-	// boundaries are up to date with the first unitCount units. unused holds evicted ones for reuse.
-	boundaries, unused []*slotBoundary
-	unitCount          int
-	highestRound       chain.Round
+	// slotsByEntry has the slots of the first unitCount units that are on a first chain, by sequence and
+	// creator. Validators advance together, so a panorama reads few rows.
+	slotsByEntry [][]chain.Slot
+	unitCount    int
+	// cached is indexed by Panorama.Index. Its non-nil values are those of ring, in which the next
+	// panorama replaces the one at nextIndex.
+	cached, ring []*citedSlots
+	nextIndex    int
+	// entrySlots is a temporary: for each validator, the slot of its entry or noSlot.
+	entrySlots []chain.Slot
 }
 
-// updateBoundaries reads the units that were added since the last call.
-func (c *citationIndex) updateBoundaries() {
-	units, lastRound := c.graph.GetUnits()[c.unitCount:], c.highestRound
+// newCitationIndex returns an index whose cache has as many panoramas as the DAG keeps expanded.
+func newCitationIndex(graph *dag.DAG) citationIndex {
+	count := graph.Validators.Len()
+	return citationIndex{graph: graph, ring: make([]*citedSlots, 2*count), entrySlots: make([]chain.Slot, count)}
+}
+
+// updateSlots reads the units that were added since the last call.
+func (c *citationIndex) updateSlots() {
+	units := c.graph.GetUnits()[c.unitCount:]
 	c.unitCount += len(units)
-	var highestBoundary chain.Slot
-	for _, boundary := range c.boundaries {
-		highestBoundary = max(highestBoundary, boundary.slot)
-	}
 	for _, unit := range units {
-		c.highestRound = max(c.highestRound, unit.Body.Round)
-		if unit.Body.GetSlot() >= highestBoundary || unit.IsFork {
+		if unit.IsFork {
 			continue
 		}
-		for _, boundary := range c.boundaries {
-			if unit.Body.GetSlot() < boundary.slot {
-				boundary.earlierCounts[unit.Creator] = unit.GetEntry()
+		if int(unit.Sequence) == len(c.slotsByEntry) {
+			c.slotsByEntry = append(c.slotsByEntry, make([]chain.Slot, len(c.entrySlots)))
+		}
+		c.slotsByEntry[unit.Sequence][unit.Creator] = unit.Body.GetSlot()
+	}
+}
+
+// getCitedSlots returns the groups of a stored panorama. They are valid until the next call.
+func (c *citationIndex) getCitedSlots(panorama *dag.Panorama) *citedSlots {
+	if panorama.Index < len(c.cached) && c.cached[panorama.Index] != nil {
+		return c.cached[panorama.Index]
+	}
+	groups := c.ring[c.nextIndex]
+	if groups == nil {
+		groups = &citedSlots{wordCount: countWords(len(c.entrySlots))}
+	} else {
+		c.cached[groups.panorama.Index] = nil
+	}
+	c.cached = extendSlice(c.cached, panorama.Index+1)
+	c.cached[panorama.Index], c.ring[c.nextIndex] = groups, groups
+	c.nextIndex = (c.nextIndex + 1) % len(c.ring)
+	c.groupEntries(groups, panorama)
+	return groups
+}
+
+// groupEntries overwrites groups with those of panorama.
+func (c *citationIndex) groupEntries(groups *citedSlots, panorama *dag.Panorama) {
+	slots := groups.slots[:0]
+	for validator, entry := range panorama.GetEntries() {
+		// None wraps around, so it is out of range like Faulty.
+		c.entrySlots[validator] = noSlot
+		if sequence := uint32(entry - 1); sequence < uint32(len(c.slotsByEntry)) {
+			slot := c.slotsByEntry[sequence][validator]
+			if c.entrySlots[validator] = slot; !slices.Contains(slots, slot) {
+				slots = append(slots, slot)
 			}
 		}
 	}
-	if c.highestRound > lastRound {
-		c.evictUnused()
-	}
-}
-
-func (c *citationIndex) evictUnused() {
-	c.boundaries = slices.DeleteFunc(c.boundaries, func(boundary *slotBoundary) bool {
-		if !boundary.isUsed {
-			c.unused = append(c.unused, boundary)
-			return true
-		}
-		boundary.isUsed = false
-		return false
-	})
-}
-
-func (c *citationIndex) openBoundary(slot chain.Slot) *slotBoundary {
-	for _, boundary := range slices.Backward(c.boundaries) {
-		if boundary.slot == slot {
-			return boundary
+	slices.Sort(slots)
+	slices.Reverse(slots)
+	wordCount := groups.wordCount
+	words := extendSlice(groups.words[:0], (len(slots)+1)*wordCount)
+	for validator, slot := range c.entrySlots {
+		if slot != noSlot {
+			bitmap(words[(slices.Index(slots, slot)+1)*wordCount:]).addValidator(chain.ValidatorIndex(validator))
 		}
 	}
-	if len(c.unused) == 0 {
-		counts := make([]dag.Entry, c.graph.Validators.Len())
-		c.unused = append(c.unused, &slotBoundary{earlierCounts: counts, citedOffsets: map[*dag.Panorama]int{}})
+	for index := wordCount; index < len(words); index++ {
+		words[index] |= words[index-wordCount]
 	}
-	boundary := c.unused[len(c.unused)-1]
-	c.unused, c.boundaries = c.unused[:len(c.unused)-1], append(c.boundaries, boundary)
-	boundary.slot, boundary.citedWords = slot, boundary.citedWords[:0]
-	clear(boundary.citedOffsets)
-	for index := range boundary.earlierCounts {
-		units := c.graph.GetChain(chain.ValidatorIndex(index))
-		laterCount := findFirst(len(units), func(distance int) bool {
-			return units[len(units)-1-distance].Body.GetSlot() < slot
-		})
-		boundary.earlierCounts[index] = dag.Entry(len(units) - laterCount)
-	}
-	return boundary
-}
-
-// getCitedFrom returns the validators whose entry in panorama is at or after slot. The bits of
-// equivocators are arbitrary. The result is valid until the next call of updateBoundaries.
-func (c *citationIndex) getCitedFrom(panorama *dag.Panorama, slot chain.Slot) bitmap {
-	boundary := c.openBoundary(slot)
-	boundary.isUsed = true
-	offset, found := boundary.citedOffsets[panorama]
-	if !found {
-		offset = len(boundary.citedWords)
-		boundary.citedOffsets[panorama] = offset
-		boundary.citedWords = appendGreater(boundary.citedWords, panorama.GetEntries(), boundary.earlierCounts)
-	}
-	return boundary.citedWords[offset:]
-}
-
-// appendGreater appends the bitmap of the indexes at which entries exceeds limits. It has no
-// branch on the data, which hostile panoramas would make unpredictable.
-func appendGreater(words []uint64, entries, limits []dag.Entry) []uint64 {
-	for first := 0; first < len(entries); first += 64 {
-		end := min(first+64, len(entries))
-		wordEntries, wordLimits := entries[first:end], limits[first:end]
-		var word uint64
-		for index, entry := range wordEntries {
-			word = word>>1 | (uint64(wordLimits[index])-uint64(entry))&(1<<63)
-		}
-		word >>= 64 - len(wordEntries)
-		words = append(words, word)
-	}
-	return words
+	groups.panorama, groups.slots, groups.words = panorama, slots, words
 }

@@ -44,11 +44,12 @@ func (b *levelBuilder) restrictToBase(bottom level, base *dag.Panorama, block *d
 	// from its last vote against block on.
 	visited, dissenting := newBitmap(count), slices.Clone(b.votes.equivocators)
 	b.latestColumns = b.latestColumns[:0]
+	groups := b.citations.getCitedSlots(base)
 	// No unit before the proposal of block supports it.
 	for distance := range base.MaxSlot + 1 - chain.NewSlot(block.Header.Round, chain.PhaseProposal) {
 		slot := base.MaxSlot - distance
 		for _, units := range b.votes.columnsBySlot[slot] {
-			b.members.setIntersection(units.creators, b.citations.getCitedFrom(base, slot))
+			b.members.setIntersection(units.creators, groups.getCitedFrom(slot))
 			if !units.vote.Supports(block) {
 				dissenting.addAll(b.members)
 			}

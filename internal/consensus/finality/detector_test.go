@@ -2,6 +2,7 @@ package finality
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -153,6 +154,67 @@ func measureDetector(b *testing.B, builder *dagBuilder, addRound func(chain.Roun
 			slices.Sort(window)
 			b.ReportMetric(window[16].Seconds()*1e6, fmt.Sprintf("%s-%s-µs", name, part))
 		}
+	}
+}
+
+// BenchmarkLaggingRounds is BenchmarkRound for the rounds of scenarios/fork-bomb.yaml, with cold caches.
+func BenchmarkLaggingRounds(b *testing.B) {
+	evictionBuffer := make([]byte, 64<<20)
+	for b.Loop() {
+		network := newLaggingNetwork(b)
+		measureDetector(b, network.dagBuilder, func(round chain.Round) {
+			network.addRound(round)
+			for offset := 0; offset < len(evictionBuffer); offset += 64 {
+				evictionBuffer[offset]++
+			}
+		})
+	}
+	b.ReportMetric(0, "ns/op")
+}
+
+// laggingNetwork has 300 validators: 260 of which a random tenth misses each bundle, 15 that lag by up to
+// 12 rounds, 5 that are down for 40 rounds of 100, and 20 without units.
+type laggingNetwork struct {
+	*dagBuilder
+	random *rand.Rand
+	// proposals is indexed by round.
+	proposals []*dag.Unit
+}
+
+func newLaggingNetwork(test testing.TB) *laggingNetwork {
+	return &laggingNetwork{dagBuilder: newEqualWeightBuilder(test, 300), random: rand.New(rand.NewPCG(1, 1))}
+}
+
+// addRound adds the bundle of the proposal of round.
+func (n *laggingNetwork) addRound(round chain.Round) {
+	if round == 0 {
+		n.addPipelinedRound(0, 280, 0)
+		n.proposals = append(n.proposals, nil)
+		return
+	}
+	leader := chain.ValidatorIndex(round % 260)
+	for creator := range chain.ValidatorIndex(280) {
+		switch {
+		case creator >= 275:
+			if (round+20*chain.Round(creator))%100 >= 40 {
+				n.addConfirmations(creator, round-1, round)
+			}
+		case creator >= 260:
+			lag := chain.Round(1 + n.random.IntN(int(creator)-258))
+			if n.random.IntN(3) == 0 {
+				n.addConfirmations(creator, 1, round-min(round, lag))
+			}
+		case creator == leader || n.random.IntN(10) != 0:
+			n.addConfirmations(creator, 1, round)
+		}
+	}
+	n.proposals = append(n.proposals, n.addUnit(leader, round, chain.PhaseProposal, n.citeLatestUnits(), n.graph.Genesis))
+}
+
+// addConfirmations adds the missing confirmations of creator from firstRound to below endRound.
+func (n *laggingNetwork) addConfirmations(creator chain.ValidatorIndex, firstRound, endRound chain.Round) {
+	for round := max(firstRound, n.graph.GetLatest(creator).Body.Round+1); round < endRound; round++ {
+		n.addConfirmation(creator, n.graph.GetLatest(creator), n.proposals[round], n.proposals[round].Vote)
 	}
 }
 

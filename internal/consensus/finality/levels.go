@@ -63,7 +63,7 @@ func newLevelBuilder(votes *voteIndex) levelBuilder {
 	weights := votes.graph.Validators.Weights
 	count := len(weights)
 	return levelBuilder{
-		votes: votes, citations: citationIndex{graph: votes.graph},
+		votes: votes, citations: newCitationIndex(votes.graph),
 		weights: weights, planes: newWeightPlanes(weights), maxWeight: slices.Max(weights),
 		senders: newBitmap(count), members: newBitmap(count), cited: newBitmap(count), awaited: newBitmap(count),
 	}
@@ -72,7 +72,7 @@ func newLevelBuilder(votes *voteIndex) levelBuilder {
 // readNewUnits brings the indexes up to date with the DAG.
 func (b *levelBuilder) readNewUnits() {
 	b.votes.updateVotes()
-	b.citations.updateBoundaries()
+	b.citations.updateSlots()
 }
 
 // setLevel makes a copy of bottom the current level.
@@ -152,9 +152,10 @@ func (b *levelBuilder) advanceLevel(quorum chain.Weight) {
 // returns true only if it has removed none.
 func (b *levelBuilder) keepCitingMembers(panorama *dag.Panorama, quorum chain.Weight) bool {
 	clear(b.cited)
+	groups := b.citations.getCitedSlots(panorama)
 	for _, first := range b.current {
 		if first.slot <= panorama.MaxSlot {
-			b.cited.addIntersection(first.senders, b.citations.getCitedFrom(panorama, first.slot))
+			b.cited.addIntersection(first.senders, groups.getCitedFrom(first.slot))
 		}
 	}
 	b.cited.setIntersection(b.cited, b.senders)
