@@ -81,6 +81,8 @@ type Forward struct {
 	Round   chain.Round
 	Leaders []chain.ValidatorIndex
 	Head    *dag.Block
+	// DueAt is the time of the Advance, which precedes any sync.
+	DueAt time.Duration
 }
 
 // Penalty names a peer that sent provably invalid data.

@@ -101,7 +101,7 @@ func (c *Core) forwardEntries(leaders []chain.ValidatorIndex) {
 	leaders = slices.Clone(leaders[:min(len(leaders), maxForwardCount)])
 	leaders = slices.DeleteFunc(leaders, func(leader chain.ValidatorIndex) bool { return leader == c.config.Self })
 	if len(leaders) != 0 && c.isSynchronized {
-		c.output.Forwards = append(c.output.Forwards, Forward{Round: c.round, Leaders: leaders, Head: c.head})
+		c.output.Forwards = append(c.output.Forwards, Forward{Round: c.round, Leaders: leaders, Head: c.head, DueAt: c.now})
 	}
 }
 

@@ -42,6 +42,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleForwardReceipt(peer, encoded)
 	case (encoded[0] == kindLinkProbe || encoded[0] == kindLinkProbeResponse) && r.isValidatorLink(peer):
 		r.handleLinkProbeMessage(chain.ValidatorIndex(peer), encoded)
+	case encoded[0] == kindTopUp && r.isValidatorLink(peer):
+		r.handleTopUp(peer, encoded[1:])
 	case encoded[0] == kindRelayedEntries && r.isValidatorLink(peer):
 		r.handleRelayedEntries(peer, encoded[1:])
 	case encoded[0] >= freshness.KindRequest && encoded[0] <= freshness.KindResponse:

@@ -129,6 +129,7 @@ type Replica struct {
 	heavierCertificates heavierCertificateState
 	follower            observerState
 	forwards            forwardState
+	topUps              topUpState
 	bans                followerEvidenceState
 	subscription        subscriptionState
 	distances           topologyState
@@ -249,6 +250,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		if r.standby.isActive {
 			r.followStream()
 		} else {
+			r.sendTopUp()
 			r.relayPendingEntries()
 			r.advanceSubscription()
 		}

@@ -195,6 +195,7 @@ func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
 
 func (r *Replica) forwardEntries(forward consensus.Forward) (hasSent bool) {
 	defer r.endStage(StageForward, r.beginStage())
+	r.scheduleTopUps(forward)
 	entries := r.config.Application.CollectForward(r.listEffectivePayloads(forward.Head))
 	if entries == nil {
 		return false

@@ -125,9 +125,9 @@ func (p *Pool) takeSources(local []*entry) (sources []*source) {
 	}
 	for offset := range p.inbox.forwarders {
 		peer := (uint64(p.executedHeight) + uint64(offset)) % uint64(len(p.inbox.forwarders))
-		if p.inbox.forwarders[peer].batch.count > 0 {
-			sources = append(sources, p.inbox.newSource(int(peer)))
-			p.inbox.replaceBatch(&p.inbox.forwarders[peer], packedBatch{})
+		if p.inbox.forwarders[peer].transferCount > 0 {
+			sources = append(sources, p.inbox.newSource(int(peer), 0))
+			p.inbox.replaceParts(&p.inbox.forwarders[peer])
 		}
 	}
 	return sources

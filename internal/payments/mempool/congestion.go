@@ -51,6 +51,8 @@ type congestion struct {
 	// updateLimits sets payloadLimit, in bytes, and forwardLimit, in transfers.
 	payloadLimit, forwardLimit int
 	minCapacity                int
+	// recentCount is about the number of transfers in the second fullest recent block.
+	recentCount int
 }
 
 func newCongestion(network *chain.Network) congestion {
@@ -78,6 +80,7 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	}
 	slices.Sort(sizes[:])
 	recentBytes := sizes[historyBlocks-2]
+	c.recentCount = recentBytes / typicalEntryBytes
 	c.payloadLimit = c.window.getSize(sizes[historyBlocks-1])
 	c.minCapacity = minCapacity
 	if recentBytes > c.window.maxBytes*9/10 && c.window.timeoutCount == 0 {

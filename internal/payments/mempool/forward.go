@@ -27,13 +27,14 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.congestion.updateLimits(unexecuted)
+	p.topUpLimit = p.congestion.forwardLimit
 	if len(p.queue) == 0 {
 		return nil, 0
 	}
 	var filter prefixFilter
 	for _, queued := range p.queue {
 		filter.addKey(queued.id[:])
-		queued.isInBlock = false
+		queued.isInBlock, queued.wasCollected = false, true
 	}
 	visitUnexecuted(unexecuted, func(ordered *ledger.Entry) {
 		if !filter.mayContain(ordered.ID[:]) {
@@ -50,6 +51,7 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 		limit = p.congestion.getBatchLimit(len(covered))
 	}
 	entries = orderEntries(covered, overdrafts, limit)
+	p.topUpLimit = max(0, p.topUpLimit-len(entries))
 	if isForwarded {
 		p.stats.ForwardedTotal += uint64(len(entries))
 	}

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -18,7 +17,7 @@ const (
 	suspensionTurns = 64
 )
 
-// inbox holds the latest batch of each validator. Only the loop modifies it.
+// inbox holds the latest batch of each validator, with its top-ups. Only the loop modifies it.
 type inbox struct {
 	forwarders []forwarder
 	capacity   int64
@@ -35,48 +34,68 @@ type inbox struct {
 }
 
 type forwarder struct {
-	batch          packedBatch
+	// parts are the batch and its top-ups, without the empty ones. They have transferCount transfers.
+	parts          []packedBatch
+	transferCount  int
 	receivedHeight chain.Height
 	// resumeTurn is the first turn for which its batches are taken.
 	resumeTurn uint64
-	// These are the results of PreparePayload for batch. isVerified is nil before it.
-	isVerified []bool
-	isInvalid  bool
+	// These are the results of PreparePayload for the first preparedPartCount parts.
+	isVerified        []bool
+	isInvalid         bool
+	preparedPartCount int
 	// wasPrepared is set if any batch was prepared since the last executed block.
 	wasPrepared bool
 }
 
-func (i *inbox) newSource(peer int) *source {
+// newSource returns the parts of a forwarder from firstPart on.
+func (i *inbox) newSource(peer, firstPart int) *source {
 	held := &i.forwarders[peer]
-	return &source{
-		peer: transport.PeerID(peer), reader: *codec.NewReader(held.batch.transfers), transferCount: held.batch.count,
-		weight: held.batch.count + held.batch.omittedCount, isVerified: held.isVerified, isInvalid: held.isInvalid,
+	created := &source{peer: transport.PeerID(peer), unreadParts: held.parts[firstPart:], isInvalid: held.isInvalid}
+	for _, part := range created.unreadParts {
+		created.transferCount += part.count
 	}
+	created.weight = created.transferCount + held.parts[0].omittedCount
+	created.isVerified = held.isVerified[min(len(held.isVerified), held.transferCount-created.transferCount):]
+	return created
 }
 
 func (i *inbox) initializeInbox(validatorCount, capacity int) {
 	i.forwarders, i.capacity = make([]forwarder, validatorCount), int64(capacity)
 }
 
-func (i *inbox) replaceBatch(source *forwarder, batch packedBatch) {
-	i.count.Add(int64(batch.count - source.batch.count))
-	source.batch, source.isVerified, source.isInvalid = batch, nil, false
+// replaceParts discards the results of PreparePayload.
+func (i *inbox) replaceParts(source *forwarder, parts ...packedBatch) {
+	i.count.Add(-int64(source.transferCount))
+	source.parts, source.transferCount, source.isVerified, source.isInvalid, source.preparedPartCount = nil, 0, nil, false, 0
+	for _, part := range parts {
+		i.appendPart(source, part)
+	}
 }
 
-// storeBatch halves the longest batch while the inbox is over its capacity, so a
+func (i *inbox) appendPart(source *forwarder, part packedBatch) {
+	if part.count != 0 {
+		source.parts, source.transferCount = append(source.parts, part), source.transferCount+part.count
+		i.count.Add(int64(part.count))
+	}
+}
+
+// addPart shortens the longest batch while the inbox is over its capacity, so a
 // forwarder can displace only those that sent more than it keeps.
-func (i *inbox) storeBatch(source *forwarder, batch packedBatch, height chain.Height) {
+func (i *inbox) addPart(source *forwarder, part packedBatch, height chain.Height) {
 	source.receivedHeight = height
-	i.unpreparedCount = min(i.unpreparedCount+batch.count, int(i.capacity))
-	i.replaceBatch(source, batch)
+	i.unpreparedCount = min(i.unpreparedCount+part.count, int(i.capacity))
+	i.appendPart(source, part)
 	for i.count.Load() > i.capacity {
 		longest := source
 		for index := range i.forwarders {
-			if i.forwarders[index].batch.count > longest.batch.count {
+			if i.forwarders[index].transferCount > longest.transferCount {
 				longest = &i.forwarders[index]
 			}
 		}
-		i.replaceBatch(longest, longest.batch.copyFirstHalf())
+		last := &longest.parts[len(longest.parts)-1]
+		*last = last.copyFirstHalf()
+		i.replaceParts(longest, longest.parts...)
 	}
 }
 
@@ -84,8 +103,8 @@ func (i *inbox) expireBatches(height chain.Height) {
 	i.preparedCount = 0
 	for index := range i.forwarders {
 		i.forwarders[index].wasPrepared = false
-		if source := &i.forwarders[index]; height >= source.receivedHeight+BatchLifetimeBlocks {
-			i.replaceBatch(source, packedBatch{})
+		if source := &i.forwarders[index]; source.transferCount != 0 && height >= source.receivedHeight+BatchLifetimeBlocks {
+			i.replaceParts(source)
 		}
 	}
 }
@@ -118,7 +137,8 @@ func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	p.inbox.storeBatch(source, batch, p.executedHeight)
+	p.inbox.replaceParts(source)
+	p.inbox.addPart(source, batch, p.executedHeight)
 	return nil
 }
 

@@ -4,6 +4,7 @@
 //
 //  1. Admit checks it on a client's goroutine and queues it.
 //  2. Each round, CollectForward sends it to the next leader unless an unexecuted block contains it.
+//     If it arrives after that, CollectTopUp may send it to the same leader.
 //  3. The leader's BuildPayload merges all forwarded batches by id.
 //  4. RemoveExecuted deletes it when a block orders it, reaches its expiry or spends its funds.
 //
@@ -81,6 +82,8 @@ type Pool struct {
 	// executedHeight is the height that the queue reflects.
 	executedHeight chain.Height
 	stats          Stats
+	// topUpLimit is the number of transfers that the last batch and its top-ups leave of the forward limit.
+	topUpLimit int
 	// Only the loop writes these and executedHeight, so the loop reads them without the lock.
 	congestion congestion
 	clock      blockClock
@@ -100,6 +103,8 @@ type entry struct {
 	isOverdraft bool
 	// isOrdered is set within RemoveExecuted, and isInBlock within collectEntries.
 	isOrdered, isInBlock bool
+	// wasCollected is set once a batch or a top-up has considered the entry. The entries without it end the queue.
+	wasCollected bool
 }
 
 // sender sums up the entries of one account.

@@ -8,7 +8,7 @@ const minPreparedCount = 64
 // PreparePayload implements application.Pool. It assembles and discards a payload of the batches
 // that are new since the last call. That reads their accounts, and records the valid signatures
 // for BuildPayload, whose selection does not change. Between two executed blocks it reads one batch
-// per forwarder, and about one full block at most.
+// per forwarder with its top-ups, and about one full block at most.
 func (p *Pool) PreparePayload(unexecuted []application.Payload) {
 	blockCapacity := p.congestion.payloadLimit / typicalEntryBytes
 	if p.inbox.unpreparedCount < minPreparedCount || p.inbox.preparedCount >= blockCapacity {
@@ -17,9 +17,10 @@ func (p *Pool) PreparePayload(unexecuted []application.Payload) {
 	var sources []*source
 	for peer := range p.inbox.forwarders {
 		prepared := &p.inbox.forwarders[peer]
-		if prepared.batch.count != 0 && prepared.isVerified == nil && !prepared.wasPrepared {
-			prepared.isVerified, prepared.wasPrepared = make([]bool, prepared.batch.count), true
-			sources = append(sources, p.inbox.newSource(peer))
+		if prepared.preparedPartCount < len(prepared.parts) && (prepared.preparedPartCount != 0 || !prepared.wasPrepared) {
+			prepared.isVerified = append(prepared.isVerified, make([]bool, prepared.transferCount-len(prepared.isVerified))...)
+			sources = append(sources, p.inbox.newSource(peer, prepared.preparedPartCount))
+			prepared.preparedPartCount, prepared.wasPrepared = len(prepared.parts), true
 		}
 	}
 	// An equal share of the block is not known yet, so each source earns its read limit.

@@ -37,7 +37,7 @@ func (v *candidateVerifier) verifyCandidates(selected []*candidate) (areValid bo
 		}
 		for _, checked := range batch {
 			checked.isVerified = !checked.source.isInvalid
-			if checked.source.isVerified != nil {
+			if int(checked.sourceIndex) < len(checked.source.isVerified) {
 				checked.source.isVerified[checked.sourceIndex] = checked.isVerified
 			}
 		}

@@ -24,12 +24,13 @@ const (
 // source is this node's pool or the batch of one validator.
 type source struct {
 	peer transport.PeerID
-	// Either local or reader holds the source's transferCount transfers.
-	local         []*entry
-	reader        codec.Reader
-	compact       transfer.CompactCodec
-	transferCount int
-	// isVerified, unless nil, marks the transfers of reader whose signatures are valid.
+	// The source's transferCount transfers are either in local, or in reader, up to the index partEnd, and unreadParts.
+	local                  []*entry
+	reader                 codec.Reader
+	compact                transfer.CompactCodec
+	unreadParts            []packedBatch
+	transferCount, partEnd int
+	// isVerified marks those of the first forwarded transfers whose signatures are valid.
 	isVerified []bool
 	// weight is the size of the backlog that the transfers are the start of.
 	weight int
@@ -47,8 +48,13 @@ func (s *source) readCandidate(read *candidate) bool {
 		read.Transfer, read.isVerified = s.local[index].Transfer, true
 		return true
 	}
+	if index == s.partEnd {
+		part := s.unreadParts[0]
+		s.reader, s.compact = *codec.NewReader(part.transfers), transfer.CompactCodec{}
+		s.unreadParts, s.partEnd = s.unreadParts[1:], index+part.count
+	}
 	s.compact.ReadTransfer(&s.reader, &read.Transfer)
-	read.sourceIndex, read.isVerified = int32(index), s.isVerified != nil && s.isVerified[index]
+	read.sourceIndex, read.isVerified = int32(index), index < len(s.isVerified) && s.isVerified[index]
 	s.isInvalid = s.isInvalid || s.reader.Err() != nil
 	return !s.isInvalid
 }

@@ -117,6 +117,9 @@ type PoolFullError struct {
 
 func (*PoolFullError) Error() string { return "the pool has no capacity for some forwarded entries" }
 
+// MaxTopUpCount limits the top-ups of one batch.
+const MaxTopUpCount = 2
+
 // Pool holds pending entries. The parameter unexecuted lists the payloads of the
 // blocks between the last executed block and the block being extended, oldest first.
 type Pool interface {
@@ -124,10 +127,15 @@ type Pool interface {
 	// that unexecuted does not contain, encoded for the next leader, or nil. It is
 	// called about once per round, so entries that a leader omitted are sent again.
 	CollectForward(unexecuted []Payload) []byte
+	// CollectTopUp returns entries that are new since the last batch or top-up, within the limits of that batch.
+	// It returns nil if they are too few for a message.
+	CollectTopUp() []byte
+	// HandleTopUp adds a validator's top-up to its batch. An error means that the peer sent invalid data.
+	HandleTopUp(peer transport.PeerID, encoded []byte) error
 	// CollectSelected is CollectForward for an observer. It calls isSelected once for each entry that may be
 	// forwarded, and returns about maxBytes at most of the selected ones, with their ids.
 	CollectSelected(maxBytes int, isSelected func(id chain.Hash) bool) (encoded []byte, ids []chain.Hash)
-	// HandleForward takes the output of either method of a peer. A validator's
+	// HandleForward takes a peer's output of CollectForward or CollectSelected. A validator's
 	// batch replaces its previous one and is used by the next BuildPayload; an
 	// observer's batch goes to AdmitForward. Any error but a *PoolFullError means that the peer sent invalid data.
 	HandleForward(peer transport.PeerID, encoded []byte) error

@@ -89,6 +89,13 @@ func (w wrappedApplication) CollectForward(unexecuted []application.Payload) []b
 	return w.Application.CollectForward(unexecuted)
 }
 
+func (w wrappedApplication) CollectTopUp() []byte {
+	if w.attacker.isActive.Load() && w.attacker.dropsEntries {
+		return nil
+	}
+	return w.Application.CollectTopUp()
+}
+
 // BuildPayload returns an empty payload where the attack chooses nil.
 func (w wrappedApplication) BuildPayload(
 	unexecuted []application.Payload, maxBytes int,

@@ -24,6 +24,18 @@ func (a *Application) CollectForward(unexecuted []application.Payload) []byte {
 	return a.selectEntries(a.accepted, unexecuted, int(a.network.Parameters.MaxPayloadBytes)).encoded
 }
 
+// CollectTopUp implements application.Pool. This pool sends no top-ups.
+func (a *Application) CollectTopUp() []byte { return nil }
+
+// HandleTopUp implements application.Pool.
+func (a *Application) HandleTopUp(peer transport.PeerID, encoded []byte) error {
+	entries, err := readEntries(codec.NewReader(encoded))
+	if err == nil {
+		a.forwarded[peer] = append(a.forwarded[peer], entries...)
+	}
+	return err
+}
+
 // CollectSelected implements application.Pool. An entry that exceeds maxBytes is returned alone.
 func (a *Application) CollectSelected(maxBytes int, isSelected func(chain.Hash) bool) (encoded []byte, ids []chain.Hash) {
 	a.removeExecuted()
