@@ -247,7 +247,8 @@ func runRandomScenarioWithBan(c *Cluster) {
 	topology := c.generateTopology()
 	topology.Nodes = slices.DeleteFunc(topology.Nodes, func(spec NodeSpec) bool { return spec.KeyOwner != "" })
 	for index := range 7 {
-		topology.Nodes[index].Weight = 1
+		// Six of seven reach 52%, and a node that has lost data is catching up until it reaches its threshold.
+		topology.Nodes[index].Weight, topology.Nodes[index].Threshold = 1, min(topology.Nodes[index].Threshold, 50)
 	}
 	topology.EraRounds = 128
 	c.banValidator(topology)
