@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
 )
 
 // By default the heap goal is twice the live heap, which grows through an era and then drops. The
@@ -17,6 +19,8 @@ const (
 	defaultHeapGoal = 96 << 20
 	// minGCPercent applies once the live heap is too large for the constant goal.
 	minGCPercent = 50
+	// minReplayGCPercent applies while the replay set takes much of the memory limit.
+	minReplayGCPercent = 25
 	// runtimeHeapMinimum is the smallest live heap that the runtime applies the percentage to.
 	runtimeHeapMinimum = 4 << 20
 	// memoryHeadroom is the runtime's allowance above the heap goal, for stacks, metadata and free pages.
@@ -31,42 +35,46 @@ const (
 	maxSharedCoreCheckInterval = 8 * time.Second
 )
 
-var heapGoalOnce sync.Once
+var heapPolicyOnce sync.Once
 
 // configureHeap sets the memory limit, and the constant heap goal once the process turns out to share
 // its core, where a page fault delays several nodes. GOMEMLIMIT and GOGC take precedence.
 func configureHeap(memoryLimit int64) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit)
-	}
-	if os.Getenv("GOGC") == "" {
-		heapGoalOnce.Do(func() { watchForSharedCore(sharedCoreCheckInterval) })
-	}
+	heapPolicyOnce.Do(func() {
+		if os.Getenv("GOMEMLIMIT") != "" {
+			memoryLimit = debug.SetMemoryLimit(-1)
+		}
+		policy := &heapPolicy{maxMemory: uint64(memoryLimit)}
+		policy.maintainSettings()
+		if os.Getenv("GOGC") == "" {
+			policy.watchForSharedCore(sharedCoreCheckInterval)
+		}
+	})
 }
 
-func watchForSharedCore(interval time.Duration) {
+func (p *heapPolicy) watchForSharedCore(interval time.Duration) {
 	if isCoreShared(readSchedulerTimes()) {
-		setConstantHeapGoal()
+		p.setConstantGoal()
 		return
 	}
-	time.AfterFunc(interval, func() { watchForSharedCore(min(2*interval, maxSharedCoreCheckInterval)) })
+	time.AfterFunc(interval, func() { p.watchForSharedCore(min(2*interval, maxSharedCoreCheckInterval)) })
 }
 
 func isCoreShared(runTime, waitTime time.Duration) bool {
 	return waitTime >= max(minRunQueueWait, 2*runTime)
 }
 
-func setConstantHeapGoal() {
-	maxMemory := uint64(debug.SetMemoryLimit(-1))
-	policy := heapPolicy{goal: min(defaultHeapGoal, maxMemory/3*2), maxMemory: maxMemory}
+func (p *heapPolicy) setConstantGoal() {
+	goal := min(defaultHeapGoal, p.maxMemory/3*2)
 	runtime.GC()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	liveBytes := samples[0].Value.Uint64()
-	policy.setMemoryLimit(liveBytes)
+	liveBytes, _ := readHeapSizes()
+	p.mutex.Lock()
+	debug.SetMemoryLimit(computeMemoryLimit(p.maxMemory, goal, liveBytes, replay.GetMappedBytes()))
 	// The heap has already used twice the live bytes.
-	prefaultHeap(policy.goal - min(policy.goal, 2*liveBytes))
-	policy.maintainGoal()
+	prefaultHeap(goal - min(goal, 2*liveBytes))
+	p.goal = goal
+	p.mutex.Unlock()
+	p.updateSettings()
 }
 
 // prefaultHeap makes size bytes of free heap resident, so that the first load does not wait for page
@@ -83,24 +91,48 @@ func prefaultHeap(size uint64) {
 	runtime.GC()
 }
 
-// heapPolicy holds the constant heap goal and the configured memory limit.
-type heapPolicy struct{ goal, maxMemory uint64 }
-
-// setMemoryLimit bounds the memory until the next call. The percentage cannot: after a collection
-// it applies to a live heap that may have multiplied, and maintainGoal runs only after the sweep.
-func (p heapPolicy) setMemoryLimit(liveBytes uint64) {
-	goal := max(p.goal, liveBytes*(100+minGCPercent)/100)
-	debug.SetMemoryLimit(int64(min(goal+memoryHeadroom, p.maxMemory)))
+// heapPolicy holds the configured memory limit and the constant heap goal, which is 0 while there is none.
+type heapPolicy struct {
+	maxMemory uint64
+	mutex     sync.Mutex
+	goal      uint64
 }
 
-// maintainGoal sets the collector's percentage and memory limit, now and after every collection.
-func (p heapPolicy) maintainGoal() {
+func readHeapSizes() (liveBytes, rootBytes uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
 	metrics.Read(samples)
-	p.setMemoryLimit(samples[0].Value.Uint64())
-	debug.SetGCPercent(computeGCPercent(p.goal, samples[0].Value.Uint64(), samples[1].Value.Uint64()+samples[2].Value.Uint64()))
+	return samples[0].Value.Uint64(), samples[1].Value.Uint64() + samples[2].Value.Uint64()
+}
+
+// computeMemoryLimit returns the runtime's soft limit. The runtime does not see replayBytes, so they lower
+// it, but not so far that the collector would never stop.
+//
+// With a constant goal, the limit also bounds the memory until the next update. The percentage cannot: after
+// a collection it applies to a live heap that may have multiplied, and the update runs only after the sweep.
+func computeMemoryLimit(maxMemory, goal, liveBytes, replayBytes uint64) int64 {
+	limit := min(maxMemory, max(maxMemory-min(maxMemory, replayBytes), liveBytes*(100+minReplayGCPercent)/100+memoryHeadroom))
+	if goal != 0 {
+		limit = min(limit, max(goal, liveBytes*(100+minGCPercent)/100)+memoryHeadroom)
+	}
+	return int64(limit)
+}
+
+// updateSettings sets the memory limit and, for a constant goal, the collector's percentage.
+func (p *heapPolicy) updateSettings() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	liveBytes, rootBytes := readHeapSizes()
+	debug.SetMemoryLimit(computeMemoryLimit(p.maxMemory, p.goal, liveBytes, replay.GetMappedBytes()))
+	if p.goal != 0 {
+		debug.SetGCPercent(computeGCPercent(p.goal, liveBytes, rootBytes))
+	}
+}
+
+// maintainSettings calls updateSettings now and after every collection.
+func (p *heapPolicy) maintainSettings() {
+	p.updateSettings()
 	// An object with a pointer is never batched with others, so the next collection frees it.
-	runtime.AddCleanup(new(*byte), heapPolicy.maintainGoal, p)
+	runtime.AddCleanup(new(*byte), (*heapPolicy).maintainSettings, p)
 }
 
 // computeGCPercent solves goal = liveBytes + (liveBytes + rootBytes) * percent / 100.

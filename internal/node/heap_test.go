@@ -24,6 +24,18 @@ func checkGoalAfterGrowth(t *testing.T) {
 	runtime.KeepAlive(retained)
 }
 
+func TestReplaySetLowersTheMemoryLimit(t *testing.T) {
+	// All sizes are in MiB.
+	for _, test := range []struct{ goal, live, replay, expected uint64 }{
+		{0, 40, 0, 192}, {0, 40, 25, 167}, {0, 80, 100, 140}, {0, 80, 300, 140}, {0, 160, 100, 192},
+		{96, 40, 25, 136}, {96, 40, 72, 120}, {96, 80, 0, 160}, {96, 80, 100, 140},
+	} {
+		if limit := computeMemoryLimit(192<<20, test.goal<<20, test.live<<20, test.replay<<20); limit != int64(test.expected<<20) {
+			t.Errorf("the limit for %+v is %d bytes", test, limit)
+		}
+	}
+}
+
 func TestHeapGoalIsConstantUntilTheLiveHeapNeedsMore(t *testing.T) {
 	// The stacks and metadata that other tests leave count toward the memory limit, and lower the goal.
 	const childVariable = "BULRUSH_HEAP_TEST_CHILD"
@@ -35,8 +47,9 @@ func TestHeapGoalIsConstantUntilTheLiveHeapNeedsMore(t *testing.T) {
 		}
 		return
 	}
-	debug.SetMemoryLimit(192 << 20)
-	setConstantHeapGoal()
+	policy := &heapPolicy{maxMemory: 192 << 20}
+	policy.maintainSettings()
+	policy.setConstantGoal()
 	checkGoalAfterGrowth(t)
 	for _, liveBytes := range []int{0, 30 << 20, 90 << 20, 10 << 20} {
 		retained := make([]byte, liveBytes)

@@ -46,12 +46,19 @@ type slot struct {
 	referenceCount atomic.Int32
 }
 
+// mappedBytes is the size of the slabs of all arenas.
+var mappedBytes atomic.Int64
+
+// GetMappedBytes returns the memory that the sets and snapshots of this process hold outside the Go heap.
+func GetMappedBytes() uint64 { return uint64(mappedBytes.Load()) }
+
 // mapSlab panics if the process has no memory left, as an allocation in the heap would.
 func (a *arena) mapSlab() *slab {
 	mapping, err := unix.Mmap(-1, 0, slabSlotCount*pageCapacity*idSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Errorf("allocate memory for the replay set: %w", err))
 	}
+	mappedBytes.Add(int64(len(mapping)))
 	mapped := &slab{arena: a, mapping: mapping, free: make([]*slot, slabSlotCount)}
 	mapped.cleanup = runtime.AddCleanup(mapped, unmapSlab, mapping)
 	slots, pages := make([]slot, slabSlotCount), (*[slabSlotCount][pageCapacity]chain.Hash)(unsafe.Pointer(&mapping[0]))
@@ -62,6 +69,7 @@ func (a *arena) mapSlab() *slab {
 }
 
 func unmapSlab(mapping []byte) {
+	mappedBytes.Add(-int64(len(mapping)))
 	_ = unix.Munmap(mapping) // A failure only keeps the memory.
 }
 
