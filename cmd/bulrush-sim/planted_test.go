@@ -80,8 +80,8 @@ var plantedBugs = []plantedBug{
 		suite: "faults", expectedChecks: "double_signing",
 	},
 	{
-		name: "sign at once after losing the signing state", path: "internal/replica/abstention.go",
-		original: "firstEra := era + abstentionEras", replacement: "firstEra := era",
+		name: "sign with the lease of another process", path: "internal/signing/machine.go",
+		original: "!lease.IsWildcard() && lease.Token == m.token", replacement: "!lease.IsWildcard()",
 		suite: "faults", expectedChecks: "double_signing|halt",
 	},
 }

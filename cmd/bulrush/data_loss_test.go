@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -95,7 +96,7 @@ func TestArchiveServesItsBlocksAfterItsNetworkHasEnded(t *testing.T) {
 		w.waitForOutput("", "proof %s --out proof.json --node %s", paid.ID, url)
 		w.waitForOutput("applied", "verify proof.json")
 		w.requireFailure("catching_up", "lookup %s --node %s --timeout %s --genesis first/genesis.json",
-			payee, url, w.loadProbe.SelectTimeout(time.Second, 30*time.Second))
+			chain.Hash{1}, url, w.loadProbe.SelectTimeout(time.Second, 30*time.Second))
 		w.killProcess(process)
 	}
 }

@@ -48,7 +48,8 @@ func checkExited(node devnet.Node) error {
 }
 
 func TestDevnetOutlivesNodesAndResumes(t *testing.T) {
-	w, recipient := newWorkspace(t), client.GenerateKey().GetPublicKey()
+	w := newWorkspace(t)
+	recipient := w.runCommand("keygen --out payee.key")
 	process, manifest := w.startDevnet(4)
 	nodes, keyFile := manifest.Validators, manifest.Accounts[0].KeyFile
 	w.requireTransfer(nodes[1].APIURL, keyFile, recipient, 5000)

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -79,5 +80,5 @@ func TestNodeRebuildsALedgerWithAChangedBitAndStopsAtTheNext(t *testing.T) {
 	w.startNode(damagedHome)
 	w.waitForStatus(w.getURL(3), "voting", 0)
 	w.requireTransfer(w.getURL(3), "payer.key", payee, 1)
-	w.waitForBalance(w.getURL(3), payer, initialBalance-5001)
+	w.waitForBalance(w.getURL(3), payer, initialBalance-5001-2*chain.GetDefaultParameters().TransferFee)
 }

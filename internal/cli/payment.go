@@ -62,9 +62,7 @@ func (p *payment) runPayment(ctx context.Context, recipientText string) (err err
 		switch {
 		case err == nil:
 			return p.reportResult(p.retryTransfer(ctx, result))
-		case errors.Is(err, client.ErrUnknownRecipient):
-			return fmt.Errorf("--to: %w", err)
-		case !errors.Is(err, client.ErrNoBlockTime) && !errors.Is(err, errRecipientQuery):
+		case errors.Is(err, client.ErrUnknownRecipient), !errors.Is(err, client.ErrNoBlockTime) && !errors.Is(err, errRecipientQuery):
 			return err
 		case !shouldRetry(ctx, client.GetFailureReason(err)):
 			result = client.Result{Status: client.StatusRefused, Reason: client.GetFailureReason(err), Err: fmt.Errorf("nothing was signed: %w", err)}

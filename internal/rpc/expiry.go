@@ -29,7 +29,7 @@ func (s *service) GetExpiryProofs(
 	defer cancel()
 	proofs, err := s.backend.ReadExpiryProofs(ctx, keys, threshold)
 	if err != nil {
-		return nil, convert.EncodeError(fmt.Errorf("expiry proofs at threshold %d%%: %w", threshold, err))
+		return nil, convert.EncodeError(fmt.Errorf("%w: no expiry proofs at threshold %d%%", err, threshold))
 	}
 	return connect.NewResponse(&bulrushv1.GetExpiryProofsResponse{Proofs: convert.EncodeList(proofs, convert.EncodeExpiryProof)}), nil
 }

@@ -77,7 +77,7 @@ func (s *service) waitForCommitChain(
 ) (*api.CommitChain, error) {
 	commitChain, err := s.backend.WaitForCommitChain(ctx, height, threshold, acceptsSummit)
 	if err != nil {
-		return nil, convert.EncodeError(fmt.Errorf("certificate of threshold %d%% for height %d: %w", threshold, height, err))
+		return nil, convert.EncodeError(fmt.Errorf("%w: no certificate of threshold %d%% for height %d", err, threshold, height))
 	}
 	return commitChain, nil
 }

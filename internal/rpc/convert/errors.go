@@ -17,6 +17,7 @@ import (
 var directoryPattern = regexp.MustCompile(`(^|[\s"])/[^\s:]*/`)
 
 // EncodeError gives a backend's error its status code, and removes the directories from an internal error. It returns nil for nil.
+// The message of an api.UnavailableError must come first, since DecodeError reads the reason there.
 func EncodeError(err error) error {
 	if err == nil {
 		return nil

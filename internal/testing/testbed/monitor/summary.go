@@ -22,6 +22,8 @@ const (
 	summaryTimeout = time.Minute
 	// maxOrderReaders limits the nodes of a host that read all their blocks at once, since they share a disk with each other's logs.
 	maxOrderReaders = 8
+	// maxAccountReaders limits the concurrent reads of one node. Each waits for the read index, which takes an idle round.
+	maxAccountReaders = 128
 	// The accounts of these numbers of the busiest senders and payees are read.
 	validatorRankCount = 10
 	archiveRankCount   = 1000
@@ -121,7 +123,7 @@ func (m *Monitor) readAccounts(ctx context.Context, node *watchedNode, summary *
 		summary.Accounts = append(summary.Accounts, record.Account{Index: workload.TreasuryAccount})
 	}
 	var readers errgroup.Group
-	readers.SetLimit(1 + 2*validatorRankCount)
+	readers.SetLimit(maxAccountReaders)
 	for position := range summary.Accounts {
 		reading := &summary.Accounts[position]
 		readers.Go(func() error {
