@@ -44,9 +44,10 @@ func (c *Core) markLogged() {
 func (c *Core) appendRecord(record []byte) { c.output.Records = append(c.output.Records, record) }
 
 // mustLogUnits reports whether the unlogged units belong in the current output. They wait for the
-// next sync, so a leader logs the confirmations that it collects as one column.
+// next sync, so a leader logs the confirmations that it collects as one column. The caller may log
+// a proof as references to its units.
 func (c *Core) mustLogUnits() bool {
-	return c.output.MustSync || len(c.output.Evidence)+len(c.output.SummitProofs) != 0 ||
+	return c.output.MustSync || len(c.output.Evidence)+len(c.output.SummitProofs)+len(c.output.Certificates) != 0 ||
 		len(c.graph.GetUnits())-c.loggedUnitCount >= maxPageUnits
 }
 

@@ -46,7 +46,7 @@ type heavierCertificateState struct {
 // computeCertifiedHeights returns the heights that the logged certificates prove.
 func (r *Replica) computeCertifiedHeights() (heights chain.FinalHeights) {
 	for _, proof := range r.proofs.logged {
-		if proof.record[0] == recordCertificate {
+		if proof.kind == recordCertificate {
 			heights.RaiseHeight(proof.height, proof.threshold)
 		}
 	}
@@ -183,16 +183,16 @@ func (r *Replica) handleCertificateMessage(peer transport.PeerID, encoded []byte
 
 // buildCertificateResponse selects the certificate that raises a lagging threshold of heights the most. It may return nil.
 func (r *Replica) buildCertificateResponse(heights *chain.FinalHeights) []byte {
-	var selected []byte
+	var selected *loggedProof
 	var highestGain chain.Height
 	for _, proof := range r.proofs.logged {
 		held := heights[min(proof.threshold, chain.MaxThreshold)]
-		if proof.record[0] == recordCertificate && held < heights[1] && proof.height > held && proof.height-held > highestGain {
-			selected, highestGain = proof.record, proof.height-held
+		if proof.kind == recordCertificate && held < heights[1] && proof.height > held && proof.height-held > highestGain {
+			selected, highestGain = proof, proof.height-held
 		}
 	}
 	if selected == nil {
 		return nil
 	}
-	return append([]byte{kindCertificateResponse}, selected[1:]...)
+	return append([]byte{kindCertificateResponse}, selected.getRecord()[1:]...)
 }

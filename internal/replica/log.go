@@ -164,7 +164,9 @@ func (r *Replica) replayRecord(record []byte, home *loggedHome) error {
 			r.finalHeights.RaiseHeight(chain.Height(reader.ReadUvarint(1<<64-1)), threshold)
 		}
 	case kind == recordCertificate || kind == recordSummitProof:
-		r.replayProof(record, reader)
+		r.replayProof(kind, reader)
+	case kind == recordCompactProof:
+		r.replayCompactProof(reader)
 	case kind == recordLostHeights:
 		r.replayLostHeights(reader)
 	case kind == recordEvidence:

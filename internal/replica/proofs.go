@@ -18,13 +18,38 @@ const (
 type loggedProof struct {
 	height    chain.Height
 	threshold chain.Percent
-	record    []byte
+	kind      byte
+	// One of these is set. appendEncoding keeps the units of its proof in memory.
+	record         []byte
+	appendEncoding func([]byte) []byte
+}
+
+// getRecord returns the record that holds the whole proof.
+func (p *loggedProof) getRecord() []byte {
+	if p.record == nil {
+		p.record, p.appendEncoding = p.appendEncoding([]byte{p.kind}), nil
+	}
+	return p.record
+}
+
+func (r *Replica) wrapCertificate(certificate *chain.Certificate) *loggedProof {
+	return &loggedProof{
+		height: certificate.Commit.Height, threshold: certificate.GetThreshold(r.validators),
+		kind: recordCertificate, appendEncoding: certificate.Append,
+	}
+}
+
+func (r *Replica) wrapSummitProof(proof *chain.SummitProof) *loggedProof {
+	return &loggedProof{
+		height: proof.Commit.Height, threshold: proof.GetThreshold(r.validators),
+		kind: recordSummitProof, appendEncoding: proof.Append,
+	}
 }
 
 // coversProof reports whether p serves every request that other serves. Not every client accepts a summit proof.
-func (p loggedProof) coversProof(other loggedProof) bool {
+func (p *loggedProof) coversProof(other *loggedProof) bool {
 	return p.height >= other.height && p.threshold >= other.threshold &&
-		(p.record[0] == recordCertificate || other.record[0] == recordSummitProof)
+		(p.kind == recordCertificate || other.kind == recordSummitProof)
 }
 
 // proofState keeps the evidence for the final heights as durable as the heights.
@@ -34,7 +59,7 @@ func (p loggedProof) coversProof(other loggedProof) bool {
 //  2. A new log begins with proofs.logged, so whatever the node has proved stays provable.
 type proofState struct {
 	// logged has the highest certificate and the highest summit proof of each threshold.
-	logged      []loggedProof
+	logged      []*loggedProof
 	hasUnsynced bool
 	// unsyncedCertificates and unsyncedSummitProofs are outputs of the core that wait for the next sync.
 	unsyncedCertificates []*chain.Certificate
@@ -42,11 +67,11 @@ type proofState struct {
 }
 
 // retainProof adds a proof to proofs.logged and returns true, unless one of them covers it.
-func (r *Replica) retainProof(added loggedProof) bool {
+func (r *Replica) retainProof(added *loggedProof) bool {
 	// The proof of a block that is not final cannot be served yet, so it replaces no lower one.
 	servedHeight := max(r.finalHeights[1], r.config.Store.GetLastCommit().Height)
-	isRedundant := func(proof loggedProof, others []loggedProof) bool {
-		return slices.ContainsFunc(others, func(other loggedProof) bool {
+	isRedundant := func(proof *loggedProof, others []*loggedProof) bool {
+		return slices.ContainsFunc(others, func(other *loggedProof) bool {
 			return other.coversProof(proof) && other.height <= max(proof.height, servedHeight) &&
 				!r.config.Store.HasGapAfter(proof.height, other.height)
 		})
@@ -64,21 +89,16 @@ func (r *Replica) retainProof(added loggedProof) bool {
 	return true
 }
 
-func (r *Replica) logProof(proof loggedProof) {
+// logProof calls encodeRecord only if the log needs proof.
+func (r *Replica) logProof(proof *loggedProof, encodeRecord func(*loggedProof) []byte) {
 	if r.retainProof(proof) && r.log != nil {
-		r.log.Append(proof.record)
+		r.log.Append(encodeRecord(proof))
 		r.proofs.hasUnsynced = true
 	}
 }
 
-// newProofRecord returns a record of kind with capacity for headerCount headers that share a few bodies.
-func newProofRecord(kind byte, headerCount int) []byte {
-	return append(make([]byte, 0, 1024+headerCount*(chain.MinHeaderFieldsSize+6)), kind)
-}
-
 func (r *Replica) logCertificate(certificate *chain.Certificate) {
-	record := certificate.Append(newProofRecord(recordCertificate, len(certificate.Headers)))
-	r.logProof(loggedProof{certificate.Commit.Height, certificate.GetThreshold(r.validators), record})
+	r.logProof(r.wrapCertificate(certificate), (*loggedProof).getRecord)
 }
 
 // logCoreProofs logs the proofs of output, and raises the final heights as far as logged proofs support them.
@@ -86,11 +106,10 @@ func (r *Replica) logCertificate(certificate *chain.Certificate) {
 // and only at the network threshold is a summit proof always followed by a certificate of its threshold.
 func (r *Replica) logCoreProofs(output *consensus.Output) {
 	for _, certificate := range slices.Backward(output.Certificates) {
-		r.logCertificate(certificate)
+		r.logCoreCertificate(certificate)
 	}
 	for _, proof := range slices.Backward(output.SummitProofs) {
-		record := proof.Append(newProofRecord(recordSummitProof, len(proof.Confirmations)))
-		r.logProof(loggedProof{proof.Commit.Height, proof.GetThreshold(r.validators), record})
+		r.logCoreSummitProof(proof)
 	}
 	r.proofs.unsyncedCertificates = append(r.proofs.unsyncedCertificates, output.Certificates...)
 	r.proofs.unsyncedSummitProofs = append(r.proofs.unsyncedSummitProofs, output.SummitProofs...)
@@ -144,17 +163,20 @@ func readProofRecord(kind byte, reader *codec.Reader, network *chain.Network) (*
 	return nil, proof
 }
 
-// replayProof restores record, of which reader has read the kind.
-func (r *Replica) replayProof(record []byte, reader *codec.Reader) {
-	// The record aliases its whole batch.
-	proof := loggedProof{record: slices.Clone(record)}
-	switch certificate, summit := readProofRecord(record[0], reader, r.config.Network); {
-	case reader.Err() != nil:
-		return
-	case certificate != nil:
-		proof.height, proof.threshold = certificate.Commit.Height, certificate.GetThreshold(r.validators)
-	default:
-		proof.height, proof.threshold = summit.Commit.Height, summit.GetThreshold(r.validators)
+// replayProof restores the content of a record of kind.
+func (r *Replica) replayProof(kind byte, reader *codec.Reader) {
+	if certificate, summit := readProofRecord(kind, reader, r.config.Network); reader.Err() == nil {
+		r.restoreProof(certificate, summit, reader)
+	}
+}
+
+// restoreProof retains the one of certificate and summit that is not nil, or else fails reader.
+func (r *Replica) restoreProof(certificate *chain.Certificate, summit *chain.SummitProof, reader *codec.Reader) {
+	var proof *loggedProof
+	if certificate != nil {
+		proof = r.wrapCertificate(certificate)
+	} else {
+		proof = r.wrapSummitProof(summit)
 	}
 	if proof.threshold == 0 {
 		reader.Failf("proof for height %d reaches no threshold", proof.height)
@@ -167,7 +189,7 @@ func (r *Replica) replayProof(record []byte, reader *codec.Reader) {
 func (r *Replica) recoverProofs() {
 	store := r.config.Store
 	for _, proof := range r.proofs.logged {
-		certificate, summit := readProofRecord(proof.record[0], codec.NewReader(proof.record[1:]), r.config.Network)
+		certificate, summit := readProofRecord(proof.kind, codec.NewReader(proof.getRecord()[1:]), r.config.Network)
 		if summit != nil {
 			r.reports.newSummitProofs = append(r.reports.newSummitProofs, summit)
 			continue

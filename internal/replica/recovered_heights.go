@@ -111,7 +111,7 @@ func (r *Replica) listFinalityRecords() (records [][]byte) {
 		records = append(records, r.encodeLostHeights())
 	}
 	for _, proof := range r.proofs.logged {
-		records = append(records, proof.record)
+		records = append(records, proof.getRecord())
 	}
 	return records
 }
