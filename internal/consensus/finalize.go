@@ -126,7 +126,8 @@ func (c *Core) detectFinality() {
 		c.hasNewUnits, c.detectedAt = false, c.now
 		c.addSummit(c.detector.Detect(chain.NetworkThreshold))
 		c.detectMissedSummits()
-		c.detector.DetectAll()
+		// A higher threshold is reported only with a certificate of that threshold, whose tally raises the latch.
+		c.detector.DetectUpTo(chain.NetworkThreshold)
 		for _, counted := range c.tallies {
 			if threshold := c.validators.GetQuorumThreshold(counted.weight); threshold > counted.reportedThreshold {
 				c.detector.RaiseThreshold(counted.block, threshold)
@@ -198,6 +199,8 @@ func (c *Core) buildCertificates() {
 			continue
 		}
 		counted.reportedThreshold = threshold
+		c.detector.RaiseThreshold(counted.block, threshold)
+		c.appendLatchRecord()
 		certificate := &chain.Certificate{Commit: commit, Headers: make([]*chain.Header, len(counted.units))}
 		for index, unit := range counted.units {
 			certificate.Headers[index] = &unit.Header

@@ -81,7 +81,7 @@ func (c *Core) appendUnitRecords() {
 
 // appendLatchRecord logs the latches that changed, so that a restart retracts no threshold.
 func (c *Core) appendLatchRecord() {
-	record := []byte{recordLatch}
+	var record []byte
 	last := c.graph.Genesis
 	for threshold := chain.MaxThreshold; threshold > 0; threshold-- {
 		block := c.detector.GetFinalBlock(threshold)
@@ -90,9 +90,9 @@ func (c *Core) appendLatchRecord() {
 		}
 		last, c.loggedLatches[threshold] = block, block
 	}
-	if len(record) > 1 {
+	if len(record) != 0 {
 		c.appendUnitRecords()
-		c.appendRecord(record)
+		c.appendRecord(append([]byte{recordLatch}, record...))
 	}
 }
 

@@ -134,12 +134,12 @@ func (d *Detector) HasReturnedSummit(block *dag.Block, threshold chain.Percent) 
 	return d.returned[clampThreshold(threshold)].Supports(block)
 }
 
-// DetectAll raises the latch of every threshold to the highest block that has a summit at it.
-func (d *Detector) DetectAll() {
+// DetectUpTo raises the latch of every threshold up to limit to the highest block that has a summit at it.
+func (d *Detector) DetectUpTo(limit chain.Percent) {
 	top := d.beginSearch()
-	for threshold := d.getFrozenThreshold() + 1; threshold <= chain.MaxThreshold; threshold++ {
+	for threshold := d.getFrozenThreshold() + 1; threshold <= limit; threshold++ {
 		if found := d.findHighestFinal(d.latches[threshold], top, threshold); found != nil {
-			threshold = d.findMaxThreshold(found, threshold)
+			threshold = d.findMaxThreshold(found, threshold, limit)
 			d.RaiseThreshold(found.block, threshold)
 			top = found.block.Parent
 			continue
@@ -147,7 +147,7 @@ func (d *Detector) DetectAll() {
 		// No block above the latch has a summit at this threshold or a higher one.
 		latch := d.latches[threshold]
 		top = top.FindCommonAncestor(latch)
-		for threshold < chain.MaxThreshold && d.latches[threshold+1] == latch {
+		for threshold < limit && d.latches[threshold+1] == latch {
 			threshold++
 		}
 	}

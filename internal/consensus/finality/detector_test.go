@@ -47,7 +47,7 @@ func TestThresholdsGrowWithRounds(t *testing.T) {
 		detector := NewDetector(builder.graph)
 		for round := range chain.Round(12) {
 			builder.addPipelinedRound(round, testCase.activeCount, 0)
-			detector.DetectAll()
+			detector.DetectUpTo(chain.MaxThreshold)
 		}
 		var heights chain.FinalHeights
 		for threshold := chain.Percent(1); threshold <= chain.MaxThreshold; threshold++ {
@@ -145,7 +145,7 @@ func measureDetector(b *testing.B, builder *dagBuilder, addRound func(chain.Roun
 		begin := time.Now()
 		detector.Detect(chain.NetworkThreshold)
 		middle := time.Now()
-		detector.DetectAll()
+		detector.DetectUpTo(chain.NetworkThreshold)
 		samples["all"], samples["one"] = append(samples["all"], time.Since(middle)),
 			append(samples["one"], middle.Sub(begin))
 	}

@@ -166,7 +166,11 @@ type comparison struct {
 
 func (c *comparison) compareLatches() {
 	expected := c.naive.updateFinality(c.threshold)
-	c.detector.DetectAll()
+	c.detector.DetectUpTo(c.threshold)
+	if final := c.naive.getFinalBlock(c.threshold); final != nil && c.detector.GetFinalBlock(c.threshold) != final {
+		c.test.Fatalf("DetectUpTo(%d) latched %+v, expected %+v", c.threshold, c.detector.GetFinalBlock(c.threshold), final)
+	}
+	c.detector.DetectUpTo(chain.MaxThreshold)
 	for threshold := chain.Percent(1); threshold <= chain.MaxThreshold; threshold++ {
 		final := c.naive.getFinalBlock(threshold)
 		if isFrozen := threshold <= c.detector.getFrozenThreshold(); isFrozen != (final == nil) || (!isFrozen && c.detector.GetFinalBlock(threshold) != final) {

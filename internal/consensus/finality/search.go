@@ -118,9 +118,9 @@ func (d *Detector) findHighestFinal(floor, top *dag.Block, threshold chain.Perce
 	return found
 }
 
-// findMaxThreshold returns the highest threshold of a block that has a summit at known.
-func (d *Detector) findMaxThreshold(subject *candidate, known chain.Percent) chain.Percent {
-	return known + chain.Percent(sort.Search(int(chain.MaxThreshold-known), func(offset int) bool {
+// findMaxThreshold returns the highest threshold, up to limit, of a block that has a summit at known.
+func (d *Detector) findMaxThreshold(subject *candidate, known, limit chain.Percent) chain.Percent {
+	return known + chain.Percent(sort.Search(int(limit-known), func(offset int) bool {
 		return !d.isFinal(subject, known+1+chain.Percent(offset))
 	}))
 }
