@@ -79,11 +79,11 @@ func (p *Plan) scheduleFaults() error {
 
 // listUnits returns the sets of validators that fault affects as a whole: the
 // hosts in their order for an external fault on several machines, and otherwise
-// single validators in random order.
+// single validators in random order. Only a partition involves the attackers' hosts.
 func (p *Plan) listUnits(fault *Fault, random *rand.Rand) (units [][]int) {
 	if fault.External && p.Placement.IsDistributed {
 		for _, host := range p.HostList {
-			if host.Role == RoleValidator || host.Role == RoleAttacker {
+			if host.Role == RoleValidator || (host.Role == RoleAttacker && fault.Kind == FaultPartition) {
 				units = append(units, host.Nodes)
 			}
 		}
