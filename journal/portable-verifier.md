@@ -30,7 +30,7 @@ would always hit the cache.
 ## What is left
 
 The gap is now about six times. What remains is the square root for each R and the bucket additions, both in the library's
-arithmetic. Closing it needs AVX2 and NEON kernels of our own.
+arithmetic. Closing it needs kernels of our own: [those for AVX2](decisions/avx2-verifier.md) came later, and there are none for NEON.
 
 Splitting a known key into two 128-bit terms, as the vector path does, was not built. The library sums the buckets of all 256
 bits anyway, so for 300 signatures it would make about 28,000 additions instead of 24,000.

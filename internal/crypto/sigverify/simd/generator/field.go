@@ -25,13 +25,13 @@ func (e element) getLimb(index int) vector { return e[index] }
 
 // field emits the multiplications of one target. Their results are not carried.
 type field interface {
-	// convertStored converts five stored limbs to a factor.
+	// convertStored converts stored limbs to a factor.
 	convertStored(stored factor) factor
 	multiplyFactors(a, b factor) element
 	squareFactor(a factor) element
 	// carryToFactor may keep its result in scratch.
 	carryToFactor(e element, scratch storedElement) factor
-	// carryToStored returns five limbs that may be stored.
+	// carryToStored returns limbs that may be stored.
 	carryToStored(e element) element
 }
 
@@ -89,7 +89,7 @@ func subtractElements(a, b element) element {
 	return mapLimbs(func(index int) vector { return subtractBiased(a[index], b[index], modulus[index]) })
 }
 
-// carryLimbs moves the bits above 51 of each of five limbs to the next one, all at once.
+// carryLimbs moves the bits above 51 of every limb to the next one, all at once.
 func carryLimbs(e element, mask vector, addTimes19 func(sum, addend vector) vector) element {
 	e = mapLimbs(func(index int) vector { return materializeOffset(e[index]) })
 	return mapLimbs(func(index int) vector {

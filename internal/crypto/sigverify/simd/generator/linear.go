@@ -5,7 +5,7 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
-// generateLinearKernels emits the field kernels without a multiplication. They take under 2% of
+// generateLinearKernels emits the field kernels without a multiplication. They are a small part of
 // a decompression, so both verifiers use the AVX2 versions.
 func generateLinearKernels() {
 	generateBinaryKernel("addBatch", func(f field, a, b storedElement) element {
