@@ -45,6 +45,8 @@ Other levels are stored with each flush, since a restart does not begin at a sna
 
 ### What remains
 
+[A later layout](ledger-cost.md) of the levels removed the first of these.
+
 - Every 256th block merges the whole interval so far: 55 to 130 ms with 4,000 transfers per block, and up to 400 ms for uniform traffic. Doing that merge in the
   background one step late would save an estimated half, because the level below it is not much smaller, and the merge at a snapshot height cannot wait.
 - The changes are on the heap: 16 to 38 MB per interval at that load, and 120 MB if uniform. Mapping the large levels from their files would remove most of that.
