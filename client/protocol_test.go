@@ -69,7 +69,8 @@ func TestPaymentsPassAnHTTP1Proxy(t *testing.T) {
 				proxy, protocols := newReverseProxy(t, ledger, test.isBuffering), new(http.Protocols)
 				protocols.SetHTTP1(true)
 				protocols.SetUnencryptedHTTP2(test.acceptsHTTP2)
-				client, _ := startClient(t, ledger, Config{Nodes: []string{listenInMemory(t, &http.Server{Handler: proxy, Protocols: protocols}).URL}})
+				server := listenInMemory(t, &http.Server{Handler: proxy, Protocols: protocols})
+				client, _ := startClient(t, ledger, Config{Nodes: []string{server.URL}})
 				wallet := client.NewWallet(getAccountKey(0))
 				sendPayment := func(timeout time.Duration) {
 					if result, err := wallet.SendPayment(t.Context(), testPayment, SubmitOptions{Timeout: timeout}); result.Outcome != Applied || result.SendCount != 1 {
@@ -94,6 +95,11 @@ func TestPaymentsPassAnHTTP1Proxy(t *testing.T) {
 				if count := proxy.highestOpenCount.Load(); count != maxBatchCallCount {
 					t.Errorf("the stall had %d open calls, expected the limit of %d", count, maxBatchCallCount)
 				}
+				// Earlier calls must not make a transfer without a connection count as possibly accepted.
+				time.Sleep(time.Second)
+				server.Stop()
+				time.Sleep(time.Second)
+				expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 1, 1), SubmitOptions{MaxRefusals: 1}), StatusRefused, ReasonUnreachable)
 			})
 		})
 	}

@@ -49,8 +49,6 @@ type submitStream struct {
 	duplexCall atomic.Pointer[bidiStream]
 	// batchCallCount is the number of open SubmitBatch calls.
 	batchCallCount atomic.Int32
-	// isConnected is set once a call with transfers has a connection. Until then the node has received none.
-	isConnected atomic.Bool
 
 	// queue holds the unwritten attempts in order, and closed ones that are skipped.
 	queue       []*attempt
@@ -118,7 +116,7 @@ func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
 			continue
 		}
 		failed := failure{status: StatusRefused, reason: ReasonUnreachable, err: err}
-		if open.isWritten && stream.isConnected.Load() {
+		if open.isWritten && open.isConnected.Load() {
 			failed.status = StatusUnknown
 		}
 		s.handleFailure(open, failed)
@@ -155,10 +153,10 @@ func (s *submitter) runDuplexCall(ctx context.Context, stream *submitStream) {
 }
 
 // runBatchCall returns nil if each transfer of message has had a response or is no longer awaited.
-func (s *submitter) runBatchCall(ctx context.Context, stream *submitStream, message *bulrushv1.SubmitStreamRequest) error {
+func (s *submitter) runBatchCall(ctx context.Context, stream *submitStream, message *bulrushv1.SubmitStreamRequest, isConnected *atomic.Bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { stream.isConnected.Store(true) }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	call, err := stream.target.getService().SubmitBatch(ctx, connect.NewRequest(message))
 	if err != nil {
 		return err
@@ -211,19 +209,20 @@ func (s *submitter) writeBatch(ctx context.Context, stream *submitStream, calls 
 	if ctx.Err() != nil {
 		return 0
 	}
-	message := s.takeBatch(stream)
+	isConnected := new(atomic.Bool)
+	message := s.takeBatch(stream, isConnected)
 	if message == nil {
 		return 0
 	}
 	if call := stream.duplexCall.Load(); call != nil {
-		stream.isConnected.Store(true)
+		isConnected.Store(true)
 		if err := call.Send(message); err != nil && !errors.Is(err, io.EOF) {
 			stream.cancel(err) // After io.EOF, Receive reports the cause.
 		}
 	} else {
 		stream.batchCallCount.Add(1)
 		calls.Go(func() {
-			if err := s.runBatchCall(ctx, stream, message); err != nil {
+			if err := s.runBatchCall(ctx, stream, message, isConnected); err != nil {
 				stream.cancel(err)
 			}
 			stream.batchCallCount.Add(-1)
@@ -249,7 +248,7 @@ func (s *submitter) retireStream(stream *submitStream) {
 }
 
 // takeBatch moves queued attempts of one threshold into a message. It returns nil if there are none.
-func (s *submitter) takeBatch(stream *submitStream) *bulrushv1.SubmitStreamRequest {
+func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) *bulrushv1.SubmitStreamRequest {
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
 	if stream.queuedCount == 0 {
@@ -274,6 +273,7 @@ func (s *submitter) takeBatch(stream *submitStream) *bulrushv1.SubmitStreamReque
 			deadline = current.deadline
 		}
 		queued.tag, queued.isWritten, stream.written[stream.nextTag] = stream.nextTag, true, queued
+		queued.isConnected = isConnected
 		stream.nextTag++
 		stream.queuedCount--
 		return true

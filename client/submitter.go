@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -61,6 +62,8 @@ type attempt struct {
 	stream    *submitStream
 	tag       uint64
 	isWritten bool
+	// isConnected, which the attempts of one message share, is set once that has a connection. Until then the node has not received it.
+	isConnected *atomic.Bool
 	// claim is a final response that waits in group for a certificate.
 	claim    *api.Result
 	group    *claimGroup
