@@ -110,17 +110,26 @@ func newSizedRoundGenerator(t testing.TB, validatorCount, faultyCount int) (*rou
 		}
 		config.Evidence = append(config.Evidence, chain.NewEvidence(forks[0], forks[1]))
 	}
-	g.Core = New(config)
+	g.Core = newCoreWithRecordedEvidence(config)
 	for round := range chain.Round(benchmarkRounds + 1) {
 		leader := g.getLeader(round + 1)
 		g.peerIndexes = append([]chain.ValidatorIndex{leader}, slices.DeleteFunc(g.peerIndexes, func(peer chain.ValidatorIndex) bool { return peer == leader })...)
 	}
 	last := len(g.peerIndexes) - 1
 	config.Self, config.Signer, g.peerIndexes = g.peerIndexes[last], g.signers[g.peerIndexes[last]], g.peerIndexes[:last]
-	measured := New(config)
+	measured := newCoreWithRecordedEvidence(config)
 	measured.Begin(0, config.Start.Commit, true)
 	measured.Advance(0)
 	return g, measured
+}
+
+// newCoreWithRecordedEvidence is New, which leaves evidence of the core's own era unrecorded.
+func newCoreWithRecordedEvidence(config Config) *Core {
+	core := New(config)
+	for _, evidence := range config.Evidence {
+		core.recordEvidenceAgainst(evidence.GetValidator())
+	}
+	return core
 }
 
 func (g *roundGenerator) getLeader(round chain.Round) chain.ValidatorIndex {
