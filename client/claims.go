@@ -66,6 +66,17 @@ func (s *submitter) resolveClaimGroup(ctx context.Context, group *claimGroup) {
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
 	s.completeClaimGroup(group, proved, err)
+	if err == nil {
+		s.completeProvisionalGroup(group.key, proved)
+	}
+}
+
+// handleProvedCommit verifies the claims and the provisional results that wait for key.
+func (s *submitter) handleProvedCommit(key claimKey, proved *provedCommit) {
+	if group := s.claimGroups[key]; group != nil {
+		s.completeClaimGroup(group, proved, nil)
+	}
+	s.completeProvisionalGroup(key, proved)
 }
 
 func (s *submitter) completeClaimGroup(group *claimGroup, proved *provedCommit, err error) {

@@ -98,6 +98,8 @@ type Stats struct {
 	CertificateCount uint64
 	// SummitProofCount counts the verified summit proofs.
 	SummitProofCount uint64
+	// EarlyResultCount counts the transfers that were proved final before their entry node reported them.
+	EarlyResultCount uint64
 	// AvoidedNodeCount is the number of nodes that are currently avoided.
 	AvoidedNodeCount int
 	// HedgeDelay is the current time after which a transfer is late.

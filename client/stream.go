@@ -274,6 +274,9 @@ func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) *b
 		}
 		queued.tag, queued.isWritten, stream.written[stream.nextTag] = stream.nextTag, true, queued
 		queued.isConnected = isConnected
+		if message.WithProvisionalResults = s.usesProvisionalResults(current.threshold); message.WithProvisionalResults {
+			queued.provisionalAllowance = maxProvisionalCount
+		}
 		stream.nextTag++
 		stream.queuedCount--
 		return true
@@ -283,12 +286,9 @@ func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) *b
 }
 
 // applyHints records which validator source is, and returns the node of the leader that it names, or nil.
-// A node states one index, and takes it from another node only while that one is avoided.
 func (s *submitter) applyHints(source *node, message *bulrushv1.SubmitStreamResponse) (leader *node) {
-	if index := message.ValidatorIndex; index != nil && int(*index) < len(s.validatorNodes) && s.validatorNodes[*index] != source {
-		if holder := s.validatorNodes[*index]; (holder == nil || holder.isAvoided(time.Now())) && !slices.Contains(s.validatorNodes, source) {
-			s.validatorNodes[*index] = source
-		}
+	if message.ValidatorIndex != nil {
+		s.recordValidatorIndex(source, message.GetValidatorIndex())
 	}
 	if index := message.LeaderIndex; index != nil && int(*index) < len(s.validatorNodes) {
 		return s.validatorNodes[*index]
@@ -302,6 +302,10 @@ func (s *submitter) handleMessage(stream *submitStream, message *bulrushv1.Submi
 	if err != nil {
 		return markMalformed(err)
 	}
+	provisionalResults, err := convert.DecodeList(message.GetProvisionalResults(), "provisional_results", convert.DecodeProvisionalResult)
+	if err != nil {
+		return markMalformed(err)
+	}
 	if err := s.cacheInlineProofs(stream, message); err != nil {
 		return err
 	}
@@ -311,7 +315,10 @@ func (s *submitter) handleMessage(stream *submitStream, message *bulrushv1.Submi
 	for index, result := range message.GetResults() {
 		if responded := stream.written[result.GetTag()]; responded != nil {
 			s.handleResponse(responded, &responses[index], leader)
+		} else if index == 0 || responses[index].Height != responses[index-1].Height {
+			s.handleRedundantResult(&responses[index], stream.target, leader)
 		}
 	}
+	s.handleProvisionalResults(stream, message.GetProvisionalResults(), provisionalResults)
 	return nil
 }

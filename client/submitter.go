@@ -68,6 +68,9 @@ type attempt struct {
 	claim    *api.Result
 	group    *claimGroup
 	isClosed bool
+	// provisionalAllowance is the number of further provisional results that are examined. The last waits in provisionalGroup.
+	provisionalAllowance int
+	provisionalGroup     *provisionalGroup
 }
 
 type completion struct {
@@ -99,9 +102,10 @@ type submitter struct {
 	overloadLevel float64
 	entries       entrySelector
 	// knownHeight is the highest height of a final result.
-	knownHeight Height
-	streams     map[*node]*submitStream
-	claimGroups map[claimKey]*claimGroup
+	knownHeight       Height
+	streams           map[*node]*submitStream
+	claimGroups       map[claimKey]*claimGroup
+	provisionalGroups map[claimKey]*provisionalGroup
 	// expiryGroups holds the groups that can still grow.
 	expiryGroups map[expiryClaimKey]*expiryGroup
 	// prefetchedHeights holds, by threshold, the highest height whose proof was requested ahead.
@@ -109,10 +113,12 @@ type submitter struct {
 	prefetchTimeout   time.Duration
 	// validatorNodes holds, by validator index, the node that says it is that validator.
 	validatorNodes []*node
-	hedging        hedgePolicy
-	stats          Stats
-	completions    []completion
-	isClosed       bool
+	// validatorSearchAt is the earliest time of the next startValidatorSearch.
+	validatorSearchAt time.Time
+	hedging           hedgePolicy
+	stats             Stats
+	completions       []completion
+	isClosed          bool
 }
 
 func newSubmitter(client *Client, config Config) *submitter {
@@ -120,7 +126,7 @@ func newSubmitter(client *Client, config Config) *submitter {
 		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight,
 		hedgeBudget: newCopyBudget(), retryBudget: newCopyBudget(), entries: entrySelector{nodes: client.nodes},
 		routes: map[routeKey]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
-		expiryGroups:   map[expiryClaimKey]*expiryGroup{},
+		expiryGroups: map[expiryClaimKey]*expiryGroup{}, provisionalGroups: map[claimKey]*provisionalGroup{},
 		validatorNodes: make([]*node, client.network.Validators.Len()), prefetchTimeout: defaultPrefetchTimeout,
 	}
 }
@@ -208,6 +214,7 @@ func (s *submitter) closeAttempt(closed *attempt) {
 	closed.target.attemptCount--
 	closed.detachFromStream()
 	s.leaveClaimGroup(closed)
+	s.leaveProvisionalGroup(closed)
 	closed.submission.attempts = slices.DeleteFunc(closed.submission.attempts, func(open *attempt) bool { return open == closed })
 }
 

@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -75,6 +77,9 @@ func (s *submitter) prefetchNextProof(proved claimKey, claimant, leader *node) {
 		return
 	}
 	s.prefetchedHeights[key.threshold] = key.height
+	if group := s.provisionalGroups[key]; group != nil && slices.Contains(group.collectors, leader) {
+		leader = nil
+	}
 	go func() {
 		ctx, cancel := context.WithTimeout(s.client.lifetime, s.prefetchTimeout)
 		defer cancel()
@@ -82,8 +87,18 @@ func (s *submitter) prefetchNextProof(proved claimKey, claimant, leader *node) {
 		s.mutex.Lock()
 		defer s.unlockAndDeliverResults()
 		// A claim that has arrived meanwhile has a query of its own, which handles errors.
-		if group := s.claimGroups[key]; group != nil && err == nil {
-			s.completeClaimGroup(group, commit, nil)
+		if err == nil {
+			s.handleProvedCommit(key, commit)
 		}
 	}()
+}
+
+// handleRedundantResult takes a result whose attempt has ended, usually with a provisional result. It keeps
+// prefetchNextProof running, so that a collector that withholds the next proof delays nothing.
+func (s *submitter) handleRedundantResult(result *api.Result, source, leader *node) {
+	for key := range s.provisionalGroups {
+		if key.height == result.Height+1 && s.client.commits.findCommit(result.Height, key.threshold) != nil {
+			s.prefetchNextProof(claimKey{result.Height, key.threshold}, source, leader)
+		}
+	}
 }

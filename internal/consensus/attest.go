@@ -10,6 +10,9 @@ import (
 // attestationRounds is the number of rounds for which late confirmations can extend a summit proof.
 const attestationRounds = 3
 
+// proofRounds is the number of rounds from a block to the proposal that brings the confirmations of its first proof.
+const proofRounds = 2
+
 // attestationTally holds the confirmations of one proposal that have one attestation.
 type attestationTally struct {
 	// first is the first of these confirmations, and headers has all of them.
@@ -18,6 +21,10 @@ type attestationTally struct {
 	weight  chain.Weight
 	// reportedCounts has, by claim, the number of headers when its proof was last built.
 	reportedCounts [chain.MaxLevelCount]int
+	// examinedCounts is the same for buildEarlyProofs.
+	examinedCounts [chain.MaxLevelCount]int
+	// attestation is decoded once the tally is a quorum. It stays empty if it is malformed.
+	attestation chain.Attestation
 }
 
 type attestationState struct {
@@ -29,6 +36,8 @@ type attestationState struct {
 	attestedRound chain.Round
 	// quorumTallies lists the tallies that are a quorum together with their proposer, oldest first.
 	quorumTallies []*attestationTally
+	// earlyProofHeight is the height of the last early proof.
+	earlyProofHeight chain.Height
 }
 
 // buildAttestation returns the attestation of this node's shared-body confirmation, given its
@@ -79,6 +88,9 @@ func (c *Core) countAttestation(unit *dag.Unit) {
 	counted.weight += c.validators.Weights[unit.Creator]
 	if !isListed && c.validators.IsQuorum(counted.weight+proposerWeight) {
 		c.quorumTallies = append(c.quorumTallies, counted)
+		if attestation, err := chain.DecodeAttestation(counted.first.Attestation, c.validators); err == nil {
+			counted.attestation = attestation
+		}
 	}
 }
 
@@ -94,35 +106,84 @@ func (c *Core) pruneAttestations() {
 	c.quorumTallies = slices.DeleteFunc(c.quorumTallies, isOld)
 }
 
+// findAttestedBlock returns the block of claim if this node has computed the same commit hash, and else nil.
+func (c *Core) findAttestedBlock(claim *chain.Claim) *dag.Block {
+	block := c.graph.FindBlock(claim.BlockID)
+	if commit, isExecuted := c.commits[block]; !isExecuted || commit.ComputeHash() != claim.CommitHash {
+		return nil
+	}
+	return block
+}
+
+// newSummitProof returns a proof that shares the headers of counted.
+func (c *Core) newSummitProof(counted *attestationTally, block *dag.Block) *chain.SummitProof {
+	return &chain.SummitProof{
+		Commit: c.commits[block], PreviousEra: c.getCreditedEraEnd(), Attestation: counted.attestation,
+		Proposal: &counted.first.Proposal.Header, Confirmations: counted.headers,
+	}
+}
+
+// detachProof gives proof its own sorted list of confirmations.
+func detachProof(proof *chain.SummitProof) *chain.SummitProof {
+	proof.Confirmations = slices.Clone(proof.Confirmations)
+	chain.SortByCreator(proof.Confirmations)
+	return proof
+}
+
 // buildSummitProofs reports a proof for each claim that has gained signers and that names this
 // node's own commit hash. Proofs never reach the detector.
 func (c *Core) buildSummitProofs() {
 	for _, counted := range c.quorumTallies {
-		attestation, err := chain.DecodeAttestation(counted.first.Attestation, c.validators)
-		if err != nil {
-			continue
-		}
-		for index, claim := range attestation[:min(len(attestation), chain.MaxLevelCount)] {
-			block := c.graph.FindBlock(claim.BlockID)
-			commit, isExecuted := c.commits[block]
-			isReported := counted.reportedCounts[index] == len(counted.headers)
-			if isReported || !isExecuted || commit.ComputeHash() != claim.CommitHash {
+		for index := range min(len(counted.attestation), chain.MaxLevelCount) {
+			if counted.reportedCounts[index] == len(counted.headers) {
+				continue
+			}
+			block := c.findAttestedBlock(&counted.attestation[index])
+			if block == nil {
 				continue
 			}
 			counted.reportedCounts[index] = len(counted.headers)
 			if c.validators.IsQuorum(counted.weight) {
 				c.raiseSigned(block)
 			}
-			chain.SortByCreator(counted.headers)
-			proof := &chain.SummitProof{
-				Commit: commit, PreviousEra: c.getCreditedEraEnd(), Attestation: attestation,
-				Proposal: &counted.first.Proposal.Header, Confirmations: slices.Clone(counted.headers),
-			}
-			if proof.GetThreshold(c.validators) > c.getUnsafeThreshold() {
-				c.output.SummitProofs = append(c.output.SummitProofs, proof)
+			if proof := c.newSummitProof(counted, block); proof.GetThreshold(c.validators) > c.getUnsafeThreshold() {
+				c.output.SummitProofs = append(c.output.SummitProofs, detachProof(proof))
 			}
 		}
 	}
+}
+
+// buildEarlyProofs runs before an Advance signs anything, so every own unit in its proofs is synced.
+func (c *Core) buildEarlyProofs() {
+	for _, counted := range c.quorumTallies {
+		// Claims descend in height.
+		for index := min(len(counted.attestation), chain.MaxLevelCount) - 1; index >= 0 && c.haltReason == ""; index-- {
+			if counted.examinedCounts[index] == len(counted.headers) {
+				continue
+			}
+			block := c.findAttestedBlock(&counted.attestation[index])
+			if block == nil {
+				continue
+			}
+			counted.examinedCounts[index] = len(counted.headers)
+			if block.Height <= max(c.earlyProofHeight, c.lastCommit.Height) {
+				continue
+			}
+			proof := c.newSummitProof(counted, block)
+			if threshold := proof.GetThreshold(c.validators); threshold >= chain.NetworkThreshold && threshold > c.getUnsafeThreshold() {
+				c.output.EarlyProofs, c.earlyProofHeight = append(c.output.EarlyProofs, detachProof(proof)), block.Height
+			}
+		}
+	}
+}
+
+// HasCommit reports whether the core has the result of a speculative or final execution of block.
+func (c *Core) HasCommit(block *dag.Block) bool { return c.hasCommit(block) }
+
+// FindProofCollector returns the leader that collects the first summit proof of block, unless a round fails.
+func (c *Core) FindProofCollector(block *dag.Block) chain.ValidatorIndex {
+	collector, _ := c.FindFirstLeader(block.Header.Round + proofRounds)
+	return collector
 }
 
 // getCreditedEraEnd returns the end of the previous era, or nil if this era has no ban credit.

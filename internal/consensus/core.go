@@ -117,6 +117,9 @@ type Output struct {
 	Certificates []*chain.Certificate
 	// SummitProofs are for clients. Their blocks may not be executed or final at this node yet.
 	SummitProofs []*chain.SummitProof
+	// EarlyProofs are the first summit proofs of unexecuted blocks that reach the network threshold.
+	// They depend on no record of this Output, so they need not wait for its sync.
+	EarlyProofs []*chain.SummitProof
 	// Checkpoint ends the era. The core must not be used to sign afterwards.
 	Checkpoint *chain.Checkpoint
 	// Deadline is the time of the next call to Advance if no message arrives.
@@ -197,6 +200,7 @@ func (c *Core) Begin(now time.Duration, executed chain.Commit, isSynchronized bo
 // Advance does everything that is due at now and returns the accumulated effects.
 func (c *Core) Advance(now time.Duration) Output {
 	c.now, c.output.Deadline = now, NoDeadline
+	c.buildEarlyProofs()
 	for {
 		c.advanceFinality()
 		if c.output.Checkpoint != nil {

@@ -172,7 +172,7 @@ func (s *Service) WaitForCommitChain(ctx context.Context, height chain.Height, t
 	var findErr error
 	if err := s.waitForReport(ctx, func(current *report) bool {
 		if acceptsSummit && height != 0 {
-			summitChain = s.FindSummitChain(height, threshold)
+			summitChain = cmp.Or(s.FindSummitChain(height, threshold), s.findEarlySummit(current, height, threshold))
 		}
 		if summitChain != nil {
 			return true

@@ -4,7 +4,8 @@
 // Invariants:
 //
 //  1. A client sees a block, an outcome or an account only after OnFinality covers its height.
-//     Those heights never fall, and every read uses them in every state.
+//     Those heights never fall, and every read uses them in every state. The exceptions
+//     are early summit proofs and provisional results, which a client uses only after it has verified the proof.
 //  2. A node that is catching up or halted serves no balance and no negative result.
 //  3. The loop only queues events. Look-ups, Merkle paths and deliveries run on other goroutines.
 package payments
@@ -16,6 +17,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,6 +121,8 @@ type report struct {
 	certificates chain.CertificateTable
 	// summits holds the recent summit proofs, in ascending order of height.
 	summits []*heldSummit
+	// earlySummits holds the last proofs of OnEarlyProof whose heights are not reported.
+	earlySummits []*heldSummit
 	// refusalReason is empty while the node takes transfers.
 	refusalReason api.Reason
 	continuity    replica.Continuity
@@ -277,10 +281,7 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 		return commit, nil, err
 	}
 	executed := payload.(*ledger.Payload)
-	ordered := a.service.newOrderedBlock(block, commit)
-	for index, entries := 0, executed.GetEntries(); index < len(entries); index++ {
-		ordered.addEntry(entries[index].ID, outcomes[index])
-	}
+	ordered := a.service.buildOrderedBlock(block, commit, executed, outcomes)
 	if a.service.pool.HasPending() {
 		ordered.tree = a.service.config.Ledger.TakeOutcomeTree()
 	}
@@ -329,6 +330,9 @@ func (s *Service) OnFinality(heights *chain.FinalHeights) {
 		for threshold, height := range heights {
 			next.heights[threshold] = max(next.heights[threshold], height)
 		}
+		next.earlySummits = slices.DeleteFunc(slices.Clone(next.earlySummits), func(held *heldSummit) bool {
+			return held.proof.Commit.Height <= next.heights[1]
+		})
 	})
 	s.waiters.notifyFinality()
 }

@@ -19,6 +19,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 	unavailableReason := current.getUnavailableReason()
 	owner := &submission{
 		deliver: deliver, threshold: request.Threshold, withInclusion: request.WithInclusion, clientHash: api.GetClientHash(request.ConnectionID),
+		deliverProvisional: request.DeliverProvisional,
 	}
 	var results []api.Result
 	decisions := s.pool.Admit(mempool.Submission{

@@ -16,6 +16,8 @@ const (
 	maxSummitDepth = 16
 	// maxTrimmedProofs is the number of thresholds at which one proof stays encoded.
 	maxTrimmedProofs = 3
+	// maxEarlySummits is the number of early proofs that are kept while their blocks are not reported.
+	maxEarlySummits = 8
 )
 
 // heldSummit is the heaviest summit proof of one height.
@@ -65,6 +67,27 @@ func (s *Service) OnSummitProof(proof *chain.SummitProof) {
 		}
 		next.dropOldSummits(s.store, proof.Commit.Height)
 	})
+}
+
+// OnEarlyProof implements a part of replica.Listener.
+func (s *Service) OnEarlyProof(proof *chain.SummitProof) {
+	added := &heldSummit{proof: proof, threshold: proof.GetThreshold(s.config.Network.Validators)}
+	s.updateReport(func(next *report) {
+		next.earlySummits = append(slices.Clone(next.earlySummits[max(0, len(next.earlySummits)+1-maxEarlySummits):]), added)
+	})
+}
+
+// findEarlySummit returns a commit chain without commits for a height that this node has not reported, or nil.
+func (s *Service) findEarlySummit(current *report, height chain.Height, threshold chain.Percent) *api.CommitChain {
+	if height <= current.heights[1] || current.getUnavailableReason() != "" {
+		return nil
+	}
+	for _, held := range current.earlySummits {
+		if held.proof.Commit.Height == height && held.threshold >= threshold {
+			return new(held.getTrimmed(s.config.Network.Validators, threshold))
+		}
+	}
+	return nil
 }
 
 // dropOldSummits replaces r.summits by a copy without the proofs far below height that other proofs cover.

@@ -31,6 +31,8 @@ type submission struct {
 	threshold     chain.Percent
 	withInclusion bool
 	clientHash    uint64
+	// deliverProvisional is nil unless the client has requested provisional results.
+	deliverProvisional func([]api.ProvisionalResult)
 
 	// The waiterSet's mutex guards the remaining fields.
 	waiters   []*waiter
@@ -93,6 +95,9 @@ type waiterSet struct {
 	queueMutex           sync.Mutex
 	queuedEvents         []removalEvent
 	queuedPendingResults []pendingResult
+	queuedSpeculations   []speculation
+	// provisionalCount is the number of open waiters that take provisional results.
+	provisionalCount atomic.Int64
 	// hasPendingResults is set before the dispatcher reads the heights, so no finality is missed.
 	hasPendingResults atomic.Bool
 	wake, stopped     chan struct{}
@@ -149,6 +154,9 @@ func (w *waiterSet) addWaiter(owner *submission, requestIndex int, id chain.Hash
 	}
 	owner.waiters = append(owner.waiters, added)
 	owner.openCount++
+	if owner.deliverProvisional != nil {
+		w.provisionalCount.Add(1)
+	}
 	w.stats.WaiterCount++
 	return added
 }
@@ -194,6 +202,9 @@ func (w *waiterSet) claimWaiter(claimed *waiter) bool {
 	w.stats.WaiterCount--
 	owner := claimed.submission
 	owner.openCount--
+	if owner.deliverProvisional != nil {
+		w.provisionalCount.Add(-1)
+	}
 	if claimed.isReserved {
 		w.reservedTotal--
 		if w.reservedCounts[owner.clientHash]--; w.reservedCounts[owner.clientHash] == 0 {
@@ -312,9 +323,9 @@ func (w *waiterSet) runDispatcher() {
 			return
 		}
 		w.queueMutex.Lock()
-		events := w.queuedEvents
+		events, speculations := w.queuedEvents, w.queuedSpeculations
 		pendingResults = append(pendingResults, w.queuedPendingResults...)
-		w.queuedEvents, w.queuedPendingResults = nil, nil
+		w.queuedEvents, w.queuedPendingResults, w.queuedSpeculations = nil, nil, nil
 		w.queueMutex.Unlock()
 		for _, event := range events {
 			for _, removal := range event.removals {
@@ -328,6 +339,9 @@ func (w *waiterSet) runDispatcher() {
 		w.hasPendingResults.Store(true)
 		pendingResults = w.deliverPendingResults(pendingResults)
 		w.hasPendingResults.Store(len(pendingResults) > 0)
+		for _, speculated := range speculations {
+			w.deliverProvisionalResults(speculated)
+		}
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 
 // testHost is the transport and listener of validator 0. It keeps the last message of each kind.
 type testHost struct {
+	NoListener
 	sent         map[wire.Kind][]byte
 	penaltyCount int
 	identity     transport.Identity
@@ -42,12 +43,6 @@ func (*testHost) GetUnsentBytes(transport.PeerID) int          { return 0 }
 
 func (*testHost) IsConnected(transport.PeerID) bool { return true }
 func (*testHost) BanPeer(transport.PeerID)          {}
-func (*testHost) OnFinality(*chain.FinalHeights)    {}
-func (*testHost) OnCertificate(*chain.Certificate)  {}
-func (*testHost) OnSummitProof(*chain.SummitProof)  {}
-func (*testHost) OnEvidence(*chain.Evidence)        {}
-func (*testHost) OnContinuity(Continuity)           {}
-func (*testHost) OnState(State)                     {}
 
 func (h *testHost) SetIdentity(own transport.Identity)                    { h.identity = own }
 func (*testHost) SetLeaseHolders([]transport.Identity)                    {}

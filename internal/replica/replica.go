@@ -304,6 +304,9 @@ func (r *Replica) advanceCore() bool {
 	begin := r.beginStage()
 	output := r.core.Advance(r.now)
 	r.endStage(StageConsensus, begin)
+	for _, proof := range output.EarlyProofs {
+		r.config.Listener.OnEarlyProof(proof)
+	}
 	if slices.ContainsFunc(r.payloads.earlyProposals, r.isProposalDue) {
 		output.Deadline = r.now
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/signing"
 )
@@ -23,7 +24,7 @@ const (
 	StateUpgradeRequired State = "upgrade_required"
 )
 
-// Listener receives events on the replica's goroutine, after they are durable.
+// Listener receives events on the replica's goroutine. All but the last two are durable.
 type Listener interface {
 	// OnFinality gives the blocks that may be reported, in every state. The heights never fall, even
 	// across a restart, unless the node loses data. The listener must copy heights.
@@ -38,6 +39,12 @@ type Listener interface {
 	OnEvidence(evidence *chain.Evidence)
 	// OnState gives the first state and each change.
 	OnState(state State)
+	// OnEarlyProof gives a block's first summit proof of the network threshold, before it is logged or the block
+	// is executed. Each signer has synced its unit, so the proof holds whatever this node loses.
+	OnEarlyProof(proof *chain.SummitProof)
+	// OnSpeculation follows the first Application.Speculate of a block, while no job runs. The block may lose.
+	// collector is expected to have its summit proof first.
+	OnSpeculation(block *chain.Block, payload application.Payload, collector chain.ValidatorIndex)
 }
 
 // Stage names a part of the replica's work, for timing.

@@ -101,6 +101,9 @@ func (r *Replica) startSpeculation(blocks []*dag.Block) {
 	r.startJob(StageSpeculate, func() { commits, err = r.speculateBlocks(blocks, payloads) }, func() {
 		r.recordFailure(err)
 		for index := range commits {
+			if !r.core.HasCommit(blocks[index]) {
+				r.config.Listener.OnSpeculation(blocks[index].Header, payloads[index], r.core.FindProofCollector(blocks[index]))
+			}
 			r.core.HandleSpeculated(blocks[index], &commits[index])
 			if proposer := blocks[index].Header.Proposer; payloads[index].IsVoid() && proposer != r.self && index == len(blocks)-1 {
 				cause := fmt.Errorf("%w: block %d has a wrong signature", chain.ErrInvalid, blocks[index].Height)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 )
 
@@ -70,6 +71,12 @@ func (NoListener) OnCertificate(*chain.Certificate) {}
 
 // OnSummitProof implements Listener.
 func (NoListener) OnSummitProof(*chain.SummitProof) {}
+
+// OnEarlyProof implements Listener.
+func (NoListener) OnEarlyProof(*chain.SummitProof) {}
+
+// OnSpeculation implements Listener.
+func (NoListener) OnSpeculation(*chain.Block, application.Payload, chain.ValidatorIndex) {}
 
 // OnEvidence implements Listener.
 func (NoListener) OnEvidence(*chain.Evidence) {}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,7 @@ type call struct {
 	joinsWrites bool
 	unsent      []byte
 	isHTTP2     bool
+	isJSON      bool
 
 	// mutex keeps other goroutines from using the response writer after finishCall.
 	mutex      sync.Mutex
@@ -85,6 +87,7 @@ func (h *Handler) newCall(writer http.ResponseWriter, request *http.Request, cla
 	c := &call{
 		ResponseWriter: writer, handler: h, client: quota.ParseClient(request.RemoteAddr), class: class,
 		connection: quota.GetConnection(request.Context()), body: requestBody{source: request.Body}, isHTTP2: request.ProtoMajor == 2,
+		isJSON: strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "json"),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(request.Context())
 	c.task = h.scheduler.NewTask(c.ctx, c.client, class)

@@ -109,6 +109,7 @@ type resultQueue struct {
 
 	mutex          sync.Mutex
 	results        []taggedResult
+	provisional    []*bulrushv1.ProvisionalResult
 	unwrittenBytes int64
 	isClosed       bool
 }
@@ -206,6 +207,9 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, send resultS
 				return
 			}
 		}
+		if q.writeProvisional(send) != nil {
+			return
+		}
 		for batch := range slices.Chunk(q.takeAll(false), convert.MaxResultsPerMessage) {
 			if q.call.writerTask.BeginStep() != nil {
 				return
@@ -282,6 +286,9 @@ func (s *service) serveSubmissions(ctx context.Context, receive func() (*bulrush
 		}
 		queue.proofs.setRequested(message.GetWithSummitProofs(), request.Threshold)
 		firstTag := message.GetFirstTag()
+		if message.GetWithProvisionalResults() && !current.isJSON {
+			request.DeliverProvisional = func(results []api.ProvisionalResult) { queue.pushProvisional(firstTag, results) }
+		}
 		if queue.undecidedCount.Add(int64(len(transfers))) > MaxUndecidedPerStream {
 			queue.pushResults(firstTag, buildOverloadResults(len(transfers)))
 		} else {

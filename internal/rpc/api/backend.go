@@ -84,7 +84,7 @@ type DataBackend interface {
 	// returns a *PrunedError if height is deleted, and ErrNotFound if more than
 	// MaxCommitChainLength commits would be needed. If acceptsSummit is set and height
 	// is not 0, it prefers the result of FindSummitChain, and returns a later summit
-	// proof if no certificate has the threshold.
+	// proof if no certificate has the threshold. The block of a summit proof may not be final at this node yet.
 	WaitForCommitChain(
 		ctx context.Context, height chain.Height, threshold chain.Percent, acceptsSummit bool,
 	) (*CommitChain, error)

@@ -108,6 +108,19 @@ type SubmitRequest struct {
 	WithInclusion bool
 	// ConnectionID is equal for requests of one client connection, which share a quota.
 	ConnectionID uint64
+	// DeliverProvisional, unless nil, may get provisional results, from any goroutine. It never blocks.
+	DeliverProvisional func([]ProvisionalResult)
+}
+
+// ProvisionalResult is the position of a transfer in a block that may still lose.
+type ProvisionalResult struct {
+	RequestIndex int
+	Outcome      transfer.Outcome
+	Height       chain.Height
+	Index        uint32
+	Path         []chain.Hash
+	// Collector is expected to have the block's summit proof first.
+	Collector chain.ValidatorIndex
 }
 
 // Result is the response for one transfer.

@@ -59,16 +59,52 @@ func DecodeResult(message *bulrushv1.Result) (api.Result, error) {
 	return result, errors.Join(idErr, outcomeErr, pathErr, validateResult(&result))
 }
 
+func packPath(path []chain.Hash) []byte {
+	packed := make([]byte, 0, hashSize*len(path))
+	for index := range path {
+		packed = append(packed, path[index][:]...)
+	}
+	return packed
+}
+
+func unpackPath(packed []byte) ([]chain.Hash, error) {
+	if len(packed)%hashSize != 0 || len(packed) > transfer.MaxPathLength*hashSize {
+		return nil, fmt.Errorf("path has %d bytes, expected at most %d hashes of %d bytes", len(packed), transfer.MaxPathLength, hashSize)
+	}
+	path := make([]chain.Hash, len(packed)/hashSize)
+	for index := range path {
+		path[index] = chain.Hash(packed[index*hashSize:])
+	}
+	return path, nil
+}
+
+// EncodeProvisionalResult encodes result for a submission stream.
+func EncodeProvisionalResult(tag uint64, result *api.ProvisionalResult) *bulrushv1.ProvisionalResult {
+	return &bulrushv1.ProvisionalResult{
+		Tag: tag, Outcome: uint32(result.Outcome), Height: uint64(result.Height), Index: result.Index,
+		Path: packPath(result.Path), CollectorIndex: uint32(result.Collector),
+	}
+}
+
+// DecodeProvisionalResult leaves RequestIndex unset.
+func DecodeProvisionalResult(message *bulrushv1.ProvisionalResult) (api.ProvisionalResult, error) {
+	path, err := unpackPath(message.GetPath())
+	result := api.ProvisionalResult{
+		Outcome: transfer.Outcome(min(message.GetOutcome(), math.MaxUint8)), Height: chain.Height(message.GetHeight()), Index: message.GetIndex(),
+		Path: path, Collector: chain.ValidatorIndex(min(message.GetCollectorIndex(), chain.MaxValidators)),
+	}
+	if err == nil && (!result.Outcome.IsValid() || result.Height == 0) {
+		err = fmt.Errorf("provisional result has outcome %s and height %d", result.Outcome, result.Height)
+	}
+	return result, err
+}
+
 // EncodeTaggedResult encodes result for a submission stream.
 func EncodeTaggedResult(tag uint64, result *api.Result) *bulrushv1.TaggedResult {
-	path := make([]byte, 0, hashSize*len(result.Inclusion.Path))
-	for index := range result.Inclusion.Path {
-		path = append(path, result.Inclusion.Path[index][:]...)
-	}
 	return &bulrushv1.TaggedResult{
 		Tag: tag, Status: string(result.Status), Reason: string(result.Reason), RetryAfterMs: ToMilliseconds(result.RetryAfter),
-		Outcome: uint32(result.Outcome), Height: uint64(result.Height), Index: result.Index, ThresholdPercent: uint32(result.Threshold), Path: path,
-		BlockTimeMs: uint64(result.Time), Fee: result.Fee,
+		Outcome: uint32(result.Outcome), Height: uint64(result.Height), Index: result.Index, ThresholdPercent: uint32(result.Threshold),
+		Path: packPath(result.Inclusion.Path), BlockTimeMs: uint64(result.Time), Fee: result.Fee,
 	}
 }
 
@@ -76,15 +112,9 @@ func EncodeTaggedResult(tag uint64, result *api.Result) *bulrushv1.TaggedResult 
 func DecodeTaggedResult(message *bulrushv1.TaggedResult) (api.Result, error) {
 	result := decodeCommonFields(message)
 	result.Outcome = transfer.Outcome(min(message.GetOutcome(), math.MaxUint8))
-	packed := message.GetPath()
-	if len(packed)%hashSize != 0 || len(packed) > transfer.MaxPathLength*hashSize {
-		return result, fmt.Errorf("path has %d bytes, expected at most %d hashes of %d bytes", len(packed), transfer.MaxPathLength, hashSize)
-	}
-	result.Inclusion.Path = make([]chain.Hash, len(packed)/hashSize)
-	for index := range result.Inclusion.Path {
-		result.Inclusion.Path[index] = chain.Hash(packed[index*hashSize:])
-	}
-	return result, validateResult(&result)
+	path, err := unpackPath(message.GetPath())
+	result.Inclusion.Path = path
+	return result, errors.Join(err, validateResult(&result))
 }
 
 // resultMessage is the part that Result and TaggedResult have in common.

@@ -22,26 +22,52 @@ type proofRecord struct {
 	speculatedCommits map[chain.Hash]chain.Commit
 	// observeProof, if set, is called for each proof that an honest node releases.
 	observeProof func(releaser *node, proof *chain.SummitProof)
+	// These are the same for early proofs, and for any node's speculation.
+	observeEarlyProof  func(releaser *node, proof *chain.SummitProof)
+	observeSpeculation func(block *chain.Block, collector chain.ValidatorIndex)
 }
 
-// OnSummitProof checks that a client would accept the proof, that it agrees with the order, and
-// that neither it nor a forgery from it overstates its threshold.
+// OnSummitProof checks and records a logged proof.
 func (l listener) OnSummitProof(proof *chain.SummitProof) {
 	if !l.isHonest() {
 		return
 	}
+	l.checkSummitProof(proof)
+	l.run.result.SummitProofCounts[proof.GetClaim().LevelCount]++
+	l.recordProof(proof.Commit.Height, proof.GetThreshold(l.run.network.Validators))
+	if l.run.observeProof != nil {
+		l.run.observeProof(l.node, proof)
+	}
+}
+
+// OnEarlyProof checks a proof that the node has not logged.
+func (l listener) OnEarlyProof(proof *chain.SummitProof) {
+	if !l.isHonest() {
+		return
+	}
+	l.checkSummitProof(proof)
+	if l.run.observeEarlyProof != nil {
+		l.run.observeEarlyProof(l.node, proof)
+	}
+}
+
+// OnSpeculation records the expected collector of the block's proof.
+func (l listener) OnSpeculation(block *chain.Block, _ application.Payload, collector chain.ValidatorIndex) {
+	if l.run.observeSpeculation != nil {
+		l.run.observeSpeculation(block, collector)
+	}
+}
+
+// checkSummitProof checks that a client would accept the proof, that it agrees with the order, and
+// that neither it nor a forgery from it overstates its threshold.
+func (l listener) checkSummitProof(proof *chain.SummitProof) {
 	threshold, err := proof.Verify(l.run.network, testkit.Verifier{})
 	if err != nil {
 		l.recordViolation(CheckSummitProof, "%v", err)
 		return
 	}
-	l.run.result.SummitProofCounts[proof.GetClaim().LevelCount]++
-	l.recordProof(proof.Commit.Height, threshold)
 	if threshold >= l.run.safeThreshold {
 		l.checkCommit(proof.Commit)
-	}
-	if l.run.observeProof != nil {
-		l.run.observeProof(l.node, proof)
 	}
 	graph := l.replica.GetCore().GetDAG()
 	key := proofKey{proof.Confirmations[0].Body.PanoramaHash, proof.Commit.BlockID, len(proof.Confirmations)}

@@ -555,8 +555,10 @@ type SubmitStreamRequest struct {
 	WithPath         bool   `protobuf:"varint,5,opt,name=with_path,json=withPath,proto3" json:"with_path,omitempty"`
 	// Requests commit_chains in the responses. The value in the latest request applies to the whole stream.
 	WithSummitProofs bool `protobuf:"varint,6,opt,name=with_summit_proofs,json=withSummitProofs,proto3" json:"with_summit_proofs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Requests provisional_results for these transfers. A call in JSON gets none.
+	WithProvisionalResults bool `protobuf:"varint,7,opt,name=with_provisional_results,json=withProvisionalResults,proto3" json:"with_provisional_results,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
@@ -627,6 +629,13 @@ func (x *SubmitStreamRequest) GetWithPath() bool {
 func (x *SubmitStreamRequest) GetWithSummitProofs() bool {
 	if x != nil {
 		return x.WithSummitProofs
+	}
+	return false
+}
+
+func (x *SubmitStreamRequest) GetWithProvisionalResults() bool {
+	if x != nil {
+		return x.WithProvisionalResults
 	}
 	return false
 }
@@ -758,6 +767,93 @@ func (x *TaggedResult) GetFee() uint64 {
 	return 0
 }
 
+// A transfer's position in a block that may still lose. It says nothing unless its path leads to
+// the proved commit of its height. A transfer gets any number of these, and then its TaggedResult.
+type ProvisionalResult struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tag     uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Outcome uint32                 `protobuf:"varint,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Height  uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Index   uint32                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Path    []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	// The validator that is expected to have the block's summit proof first.
+	CollectorIndex uint32 `protobuf:"varint,6,opt,name=collector_index,json=collectorIndex,proto3" json:"collector_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ProvisionalResult) Reset() {
+	*x = ProvisionalResult{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProvisionalResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProvisionalResult) ProtoMessage() {}
+
+func (x *ProvisionalResult) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProvisionalResult.ProtoReflect.Descriptor instead.
+func (*ProvisionalResult) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ProvisionalResult) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *ProvisionalResult) GetOutcome() uint32 {
+	if x != nil {
+		return x.Outcome
+	}
+	return 0
+}
+
+func (x *ProvisionalResult) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ProvisionalResult) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ProvisionalResult) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ProvisionalResult) GetCollectorIndex() uint32 {
+	if x != nil {
+		return x.CollectorIndex
+	}
+	return 0
+}
+
 type SubmitStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*TaggedResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -767,14 +863,15 @@ type SubmitStreamResponse struct {
 	// Both indexes are unproved hints.
 	LeaderIndex *uint32 `protobuf:"varint,3,opt,name=leader_index,json=leaderIndex,proto3,oneof" json:"leader_index,omitempty"`
 	// Summit proofs for the heights of the results, if the node has them and has not just sent them.
-	CommitChains  []*CommitChain `protobuf:"bytes,4,rep,name=commit_chains,json=commitChains,proto3" json:"commit_chains,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitChains       []*CommitChain       `protobuf:"bytes,4,rep,name=commit_chains,json=commitChains,proto3" json:"commit_chains,omitempty"`
+	ProvisionalResults []*ProvisionalResult `protobuf:"bytes,5,rep,name=provisional_results,json=provisionalResults,proto3" json:"provisional_results,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
 	*x = SubmitStreamResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[8]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +883,7 @@ func (x *SubmitStreamResponse) String() string {
 func (*SubmitStreamResponse) ProtoMessage() {}
 
 func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[8]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +896,7 @@ func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamResponse.ProtoReflect.Descriptor instead.
 func (*SubmitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{8}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitStreamResponse) GetResults() []*TaggedResult {
@@ -830,6 +927,13 @@ func (x *SubmitStreamResponse) GetCommitChains() []*CommitChain {
 	return nil
 }
 
+func (x *SubmitStreamResponse) GetProvisionalResults() []*ProvisionalResult {
+	if x != nil {
+		return x.ProvisionalResults
+	}
+	return nil
+}
+
 type LookupTransferRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Id               string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -841,7 +945,7 @@ type LookupTransferRequest struct {
 
 func (x *LookupTransferRequest) Reset() {
 	*x = LookupTransferRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[9]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +957,7 @@ func (x *LookupTransferRequest) String() string {
 func (*LookupTransferRequest) ProtoMessage() {}
 
 func (x *LookupTransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[9]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +970,7 @@ func (x *LookupTransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupTransferRequest.ProtoReflect.Descriptor instead.
 func (*LookupTransferRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{9}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LookupTransferRequest) GetId() string {
@@ -899,7 +1003,7 @@ type LookupTransferResponse struct {
 
 func (x *LookupTransferResponse) Reset() {
 	*x = LookupTransferResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[10]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1015,7 @@ func (x *LookupTransferResponse) String() string {
 func (*LookupTransferResponse) ProtoMessage() {}
 
 func (x *LookupTransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[10]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1028,7 @@ func (x *LookupTransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupTransferResponse.ProtoReflect.Descriptor instead.
 func (*LookupTransferResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{10}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LookupTransferResponse) GetResult() *Result {
@@ -946,7 +1050,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[11]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1062,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[11]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1075,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{11}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetId() string {
@@ -1013,7 +1117,7 @@ type PositionedEntry struct {
 
 func (x *PositionedEntry) Reset() {
 	*x = PositionedEntry{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[12]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1129,7 @@ func (x *PositionedEntry) String() string {
 func (*PositionedEntry) ProtoMessage() {}
 
 func (x *PositionedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[12]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1142,7 @@ func (x *PositionedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionedEntry.ProtoReflect.Descriptor instead.
 func (*PositionedEntry) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{12}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PositionedEntry) GetEntry() *Entry {
@@ -1103,7 +1207,7 @@ type CommitChain struct {
 
 func (x *CommitChain) Reset() {
 	*x = CommitChain{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[13]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1219,7 @@ func (x *CommitChain) String() string {
 func (*CommitChain) ProtoMessage() {}
 
 func (x *CommitChain) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[13]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1232,7 @@ func (x *CommitChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitChain.ProtoReflect.Descriptor instead.
 func (*CommitChain) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{13}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitChain) GetCommits() [][]byte {
@@ -1165,7 +1269,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[14]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1281,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[14]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1294,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{14}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetProofRequest) GetId() string {
@@ -1232,7 +1336,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[15]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1348,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[15]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1361,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{15}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetProofResponse) GetEntry() *PositionedEntry {
@@ -1284,7 +1388,7 @@ type ExpiryQuery struct {
 
 func (x *ExpiryQuery) Reset() {
 	*x = ExpiryQuery{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[16]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1400,7 @@ func (x *ExpiryQuery) String() string {
 func (*ExpiryQuery) ProtoMessage() {}
 
 func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[16]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1413,7 @@ func (x *ExpiryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryQuery.ProtoReflect.Descriptor instead.
 func (*ExpiryQuery) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{16}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExpiryQuery) GetId() string {
@@ -1340,7 +1444,7 @@ type GetExpiryProofsRequest struct {
 
 func (x *GetExpiryProofsRequest) Reset() {
 	*x = GetExpiryProofsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[17]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1456,7 @@ func (x *GetExpiryProofsRequest) String() string {
 func (*GetExpiryProofsRequest) ProtoMessage() {}
 
 func (x *GetExpiryProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[17]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1469,7 @@ func (x *GetExpiryProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExpiryProofsRequest.ProtoReflect.Descriptor instead.
 func (*GetExpiryProofsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{17}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetExpiryProofsRequest) GetTransfers() []*ExpiryQuery {
@@ -1401,7 +1505,7 @@ type ExpiryProof struct {
 
 func (x *ExpiryProof) Reset() {
 	*x = ExpiryProof{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[18]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1517,7 @@ func (x *ExpiryProof) String() string {
 func (*ExpiryProof) ProtoMessage() {}
 
 func (x *ExpiryProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[18]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1530,7 @@ func (x *ExpiryProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryProof.ProtoReflect.Descriptor instead.
 func (*ExpiryProof) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{18}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpiryProof) GetHeight() uint64 {
@@ -1453,7 +1557,7 @@ type GetExpiryProofsResponse struct {
 
 func (x *GetExpiryProofsResponse) Reset() {
 	*x = GetExpiryProofsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[19]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1569,7 @@ func (x *GetExpiryProofsResponse) String() string {
 func (*GetExpiryProofsResponse) ProtoMessage() {}
 
 func (x *GetExpiryProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[19]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1582,7 @@ func (x *GetExpiryProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExpiryProofsResponse.ProtoReflect.Descriptor instead.
 func (*GetExpiryProofsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{19}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetExpiryProofsResponse) GetProofs() []*ExpiryProof {
@@ -1501,7 +1605,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[20]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1617,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[20]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1630,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{20}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAccountRequest) GetAddress() string {
@@ -1571,7 +1675,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[21]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1687,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[21]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1700,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{21}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetAccountResponse) GetExists() bool {
@@ -1666,7 +1770,7 @@ type GetAccountProofsRequest struct {
 
 func (x *GetAccountProofsRequest) Reset() {
 	*x = GetAccountProofsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1782,7 @@ func (x *GetAccountProofsRequest) String() string {
 func (*GetAccountProofsRequest) ProtoMessage() {}
 
 func (x *GetAccountProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[22]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1795,7 @@ func (x *GetAccountProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountProofsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountProofsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{22}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetAccountProofsRequest) GetAddress() string {
@@ -1719,7 +1823,7 @@ type AccountProof struct {
 
 func (x *AccountProof) Reset() {
 	*x = AccountProof{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1835,7 @@ func (x *AccountProof) String() string {
 func (*AccountProof) ProtoMessage() {}
 
 func (x *AccountProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1848,7 @@ func (x *AccountProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountProof.ProtoReflect.Descriptor instead.
 func (*AccountProof) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{23}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccountProof) GetCommitHeight() uint64 {
@@ -1773,7 +1877,7 @@ type GetAccountProofsResponse struct {
 
 func (x *GetAccountProofsResponse) Reset() {
 	*x = GetAccountProofsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1889,7 @@ func (x *GetAccountProofsResponse) String() string {
 func (*GetAccountProofsResponse) ProtoMessage() {}
 
 func (x *GetAccountProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1902,7 @@ func (x *GetAccountProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountProofsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountProofsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{24}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetAccountProofsResponse) GetEarlier() *AccountProof {
@@ -1825,7 +1929,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1941,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1954,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{25}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Position) GetHeight() uint64 {
@@ -1884,7 +1988,7 @@ type ListAccountTransfersRequest struct {
 
 func (x *ListAccountTransfersRequest) Reset() {
 	*x = ListAccountTransfersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2000,7 @@ func (x *ListAccountTransfersRequest) String() string {
 func (*ListAccountTransfersRequest) ProtoMessage() {}
 
 func (x *ListAccountTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2013,7 @@ func (x *ListAccountTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountTransfersRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{26}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAccountTransfersRequest) GetAddress() string {
@@ -1969,7 +2073,7 @@ type ListAccountTransfersResponse struct {
 
 func (x *ListAccountTransfersResponse) Reset() {
 	*x = ListAccountTransfersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2085,7 @@ func (x *ListAccountTransfersResponse) String() string {
 func (*ListAccountTransfersResponse) ProtoMessage() {}
 
 func (x *ListAccountTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2098,7 @@ func (x *ListAccountTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{27}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAccountTransfersResponse) GetEntries() []*PositionedEntry {
@@ -2046,7 +2150,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2162,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2175,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{28}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -2167,7 +2271,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2283,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2296,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BlockRange) GetFromHeight() uint64 {
@@ -2243,7 +2347,7 @@ type ReadBlocksRequest struct {
 
 func (x *ReadBlocksRequest) Reset() {
 	*x = ReadBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2359,7 @@ func (x *ReadBlocksRequest) String() string {
 func (*ReadBlocksRequest) ProtoMessage() {}
 
 func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2372,7 @@ func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ReadBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadBlocksRequest) GetRange() *BlockRange {
@@ -2307,7 +2411,7 @@ type ReadBlocksResponse struct {
 
 func (x *ReadBlocksResponse) Reset() {
 	*x = ReadBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2423,7 @@ func (x *ReadBlocksResponse) String() string {
 func (*ReadBlocksResponse) ProtoMessage() {}
 
 func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2436,7 @@ func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ReadBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadBlocksResponse) GetBlocks() []*Block {
@@ -2365,7 +2469,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2481,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2494,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamBlocksRequest) GetRange() *BlockRange {
@@ -2409,7 +2513,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2525,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2538,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -2458,7 +2562,7 @@ type GetCommitChainRequest struct {
 
 func (x *GetCommitChainRequest) Reset() {
 	*x = GetCommitChainRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2574,7 @@ func (x *GetCommitChainRequest) String() string {
 func (*GetCommitChainRequest) ProtoMessage() {}
 
 func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2587,7 @@ func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitChainRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetCommitChainRequest) GetHeight() uint64 {
@@ -2523,7 +2627,7 @@ type GetCommitChainResponse struct {
 
 func (x *GetCommitChainResponse) Reset() {
 	*x = GetCommitChainResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2639,7 @@ func (x *GetCommitChainResponse) String() string {
 func (*GetCommitChainResponse) ProtoMessage() {}
 
 func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2652,7 @@ func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitChainResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetCommitChainResponse) GetCommitChain() *CommitChain {
@@ -2569,7 +2673,7 @@ type StreamCommitChainsRequest struct {
 
 func (x *StreamCommitChainsRequest) Reset() {
 	*x = StreamCommitChainsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2685,7 @@ func (x *StreamCommitChainsRequest) String() string {
 func (*StreamCommitChainsRequest) ProtoMessage() {}
 
 func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2698,7 @@ func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsRequest.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamCommitChainsRequest) GetFromHeight() uint64 {
@@ -2620,7 +2724,7 @@ type StreamCommitChainsResponse struct {
 
 func (x *StreamCommitChainsResponse) Reset() {
 	*x = StreamCommitChainsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2736,7 @@ func (x *StreamCommitChainsResponse) String() string {
 func (*StreamCommitChainsResponse) ProtoMessage() {}
 
 func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2749,7 @@ func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsResponse.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamCommitChainsResponse) GetCommitChain() *CommitChain {
@@ -2665,7 +2769,7 @@ type Pruned struct {
 
 func (x *Pruned) Reset() {
 	*x = Pruned{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2781,7 @@ func (x *Pruned) String() string {
 func (*Pruned) ProtoMessage() {}
 
 func (x *Pruned) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2794,7 @@ func (x *Pruned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pruned.ProtoReflect.Descriptor instead.
 func (*Pruned) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Pruned) GetEarliestHeight() uint64 {
@@ -2708,7 +2812,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2824,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2837,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
 }
 
 type CatchUpProgress struct {
@@ -2749,7 +2853,7 @@ type CatchUpProgress struct {
 
 func (x *CatchUpProgress) Reset() {
 	*x = CatchUpProgress{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2865,7 @@ func (x *CatchUpProgress) String() string {
 func (*CatchUpProgress) ProtoMessage() {}
 
 func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2878,7 @@ func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
 func (*CatchUpProgress) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CatchUpProgress) GetPhase() string {
@@ -2851,7 +2955,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2967,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2980,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetStatusResponse) GetState() string {
@@ -3055,7 +3159,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3171,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3184,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
 }
 
 type Peer struct {
@@ -3109,7 +3213,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3225,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3238,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Peer) GetPublicKey() string {
@@ -3244,7 +3348,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3360,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3373,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListPeersResponse) GetPeers() []*Peer {
@@ -3287,7 +3391,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3403,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3416,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
 }
 
 type Evidence struct {
@@ -3329,7 +3433,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3445,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3458,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Evidence) GetValidator() string {
@@ -3394,7 +3498,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3510,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3523,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3437,7 +3541,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3553,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3566,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
 }
 
 type GetGenesisResponse struct {
@@ -3476,7 +3580,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3592,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3605,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetGenesisResponse) GetChainId() string {
@@ -3527,7 +3631,7 @@ type RequestFundsRequest struct {
 
 func (x *RequestFundsRequest) Reset() {
 	*x = RequestFundsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3643,7 @@ func (x *RequestFundsRequest) String() string {
 func (*RequestFundsRequest) ProtoMessage() {}
 
 func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3656,7 @@ func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsRequest.ProtoReflect.Descriptor instead.
 func (*RequestFundsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RequestFundsRequest) GetAddress() string {
@@ -3572,7 +3676,7 @@ type RequestFundsResponse struct {
 
 func (x *RequestFundsResponse) Reset() {
 	*x = RequestFundsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3688,7 @@ func (x *RequestFundsResponse) String() string {
 func (*RequestFundsResponse) ProtoMessage() {}
 
 func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3701,7 @@ func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsResponse.ProtoReflect.Descriptor instead.
 func (*RequestFundsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RequestFundsResponse) GetTransfer() *Transfer {
@@ -3625,7 +3729,7 @@ type ReadRecordsRequest struct {
 
 func (x *ReadRecordsRequest) Reset() {
 	*x = ReadRecordsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3741,7 @@ func (x *ReadRecordsRequest) String() string {
 func (*ReadRecordsRequest) ProtoMessage() {}
 
 func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3650,7 +3754,7 @@ func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadRecordsRequest) GetLastHeight() uint64 {
@@ -3679,7 +3783,7 @@ type ReadRecordsResponse struct {
 
 func (x *ReadRecordsResponse) Reset() {
 	*x = ReadRecordsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3795,7 @@ func (x *ReadRecordsResponse) String() string {
 func (*ReadRecordsResponse) ProtoMessage() {}
 
 func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3808,7 @@ func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{53}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadRecordsResponse) GetRecords() [][]byte {
@@ -3774,7 +3878,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twith_path\x18\x04 \x01(\bR\bwithPath\">\n" +
 	"\x0eSubmitResponse\x12,\n" +
-	"\aresults\x18\x01 \x03(\v2\x12.bulrush.v1.ResultR\aresults\"\xe7\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x12.bulrush.v1.ResultR\aresults\"\xa1\x02\n" +
 	"\x13SubmitStreamRequest\x12\x1c\n" +
 	"\ttransfers\x18\x01 \x01(\fR\ttransfers\x12\x1b\n" +
 	"\tfirst_tag\x18\x02 \x01(\x04R\bfirstTag\x12+\n" +
@@ -3782,7 +3886,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
 	"\twith_path\x18\x05 \x01(\bR\bwithPath\x12,\n" +
-	"\x12with_summit_proofs\x18\x06 \x01(\bR\x10withSummitProofs\"\xdd\x02\n" +
+	"\x12with_summit_proofs\x18\x06 \x01(\bR\x10withSummitProofs\x128\n" +
+	"\x18with_provisional_results\x18\a \x01(\bR\x16withProvisionalResults\"\xdd\x02\n" +
 	"\fTaggedResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x16\n" +
@@ -3795,12 +3900,20 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x04path\x18\t \x01(\fR\x04path\x12\"\n" +
 	"\rblock_time_ms\x18\f \x01(\x04R\vblockTimeMs\x12\x10\n" +
 	"\x03fee\x18\r \x01(\x04R\x03feeJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\fR\bconflictR\x10signature_prefix\"\x83\x02\n" +
+	"\x10\vJ\x04\b\v\x10\fR\bconflictR\x10signature_prefix\"\xaa\x01\n" +
+	"\x11ProvisionalResult\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
+	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\fR\x04path\x12'\n" +
+	"\x0fcollector_index\x18\x06 \x01(\rR\x0ecollectorIndex\"\xd3\x02\n" +
 	"\x14SubmitStreamResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.bulrush.v1.TaggedResultR\aresults\x12,\n" +
 	"\x0fvalidator_index\x18\x02 \x01(\rH\x00R\x0evalidatorIndex\x88\x01\x01\x12&\n" +
 	"\fleader_index\x18\x03 \x01(\rH\x01R\vleaderIndex\x88\x01\x01\x12<\n" +
-	"\rcommit_chains\x18\x04 \x03(\v2\x17.bulrush.v1.CommitChainR\fcommitChainsB\x12\n" +
+	"\rcommit_chains\x18\x04 \x03(\v2\x17.bulrush.v1.CommitChainR\fcommitChains\x12N\n" +
+	"\x13provisional_results\x18\x05 \x03(\v2\x1d.bulrush.v1.ProvisionalResultR\x12provisionalResultsB\x12\n" +
 	"\x10_validator_indexB\x0f\n" +
 	"\r_leader_index\"q\n" +
 	"\x15LookupTransferRequest\x12\x0e\n" +
@@ -4055,7 +4168,7 @@ func file_bulrush_v1_bulrush_proto_rawDescGZIP() []byte {
 	return file_bulrush_v1_bulrush_proto_rawDescData
 }
 
-var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*Transfer)(nil),                      // 0: bulrush.v1.Transfer
 	(*GetTransferParametersRequest)(nil),  // 1: bulrush.v1.GetTransferParametersRequest
@@ -4065,128 +4178,130 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*SubmitResponse)(nil),                // 5: bulrush.v1.SubmitResponse
 	(*SubmitStreamRequest)(nil),           // 6: bulrush.v1.SubmitStreamRequest
 	(*TaggedResult)(nil),                  // 7: bulrush.v1.TaggedResult
-	(*SubmitStreamResponse)(nil),          // 8: bulrush.v1.SubmitStreamResponse
-	(*LookupTransferRequest)(nil),         // 9: bulrush.v1.LookupTransferRequest
-	(*LookupTransferResponse)(nil),        // 10: bulrush.v1.LookupTransferResponse
-	(*Entry)(nil),                         // 11: bulrush.v1.Entry
-	(*PositionedEntry)(nil),               // 12: bulrush.v1.PositionedEntry
-	(*CommitChain)(nil),                   // 13: bulrush.v1.CommitChain
-	(*GetProofRequest)(nil),               // 14: bulrush.v1.GetProofRequest
-	(*GetProofResponse)(nil),              // 15: bulrush.v1.GetProofResponse
-	(*ExpiryQuery)(nil),                   // 16: bulrush.v1.ExpiryQuery
-	(*GetExpiryProofsRequest)(nil),        // 17: bulrush.v1.GetExpiryProofsRequest
-	(*ExpiryProof)(nil),                   // 18: bulrush.v1.ExpiryProof
-	(*GetExpiryProofsResponse)(nil),       // 19: bulrush.v1.GetExpiryProofsResponse
-	(*GetAccountRequest)(nil),             // 20: bulrush.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),            // 21: bulrush.v1.GetAccountResponse
-	(*GetAccountProofsRequest)(nil),       // 22: bulrush.v1.GetAccountProofsRequest
-	(*AccountProof)(nil),                  // 23: bulrush.v1.AccountProof
-	(*GetAccountProofsResponse)(nil),      // 24: bulrush.v1.GetAccountProofsResponse
-	(*Position)(nil),                      // 25: bulrush.v1.Position
-	(*ListAccountTransfersRequest)(nil),   // 26: bulrush.v1.ListAccountTransfersRequest
-	(*ListAccountTransfersResponse)(nil),  // 27: bulrush.v1.ListAccountTransfersResponse
-	(*Block)(nil),                         // 28: bulrush.v1.Block
-	(*BlockRange)(nil),                    // 29: bulrush.v1.BlockRange
-	(*ReadBlocksRequest)(nil),             // 30: bulrush.v1.ReadBlocksRequest
-	(*ReadBlocksResponse)(nil),            // 31: bulrush.v1.ReadBlocksResponse
-	(*StreamBlocksRequest)(nil),           // 32: bulrush.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),          // 33: bulrush.v1.StreamBlocksResponse
-	(*GetCommitChainRequest)(nil),         // 34: bulrush.v1.GetCommitChainRequest
-	(*GetCommitChainResponse)(nil),        // 35: bulrush.v1.GetCommitChainResponse
-	(*StreamCommitChainsRequest)(nil),     // 36: bulrush.v1.StreamCommitChainsRequest
-	(*StreamCommitChainsResponse)(nil),    // 37: bulrush.v1.StreamCommitChainsResponse
-	(*Pruned)(nil),                        // 38: bulrush.v1.Pruned
-	(*GetStatusRequest)(nil),              // 39: bulrush.v1.GetStatusRequest
-	(*CatchUpProgress)(nil),               // 40: bulrush.v1.CatchUpProgress
-	(*GetStatusResponse)(nil),             // 41: bulrush.v1.GetStatusResponse
-	(*ListPeersRequest)(nil),              // 42: bulrush.v1.ListPeersRequest
-	(*Peer)(nil),                          // 43: bulrush.v1.Peer
-	(*ListPeersResponse)(nil),             // 44: bulrush.v1.ListPeersResponse
-	(*ListEvidenceRequest)(nil),           // 45: bulrush.v1.ListEvidenceRequest
-	(*Evidence)(nil),                      // 46: bulrush.v1.Evidence
-	(*ListEvidenceResponse)(nil),          // 47: bulrush.v1.ListEvidenceResponse
-	(*GetGenesisRequest)(nil),             // 48: bulrush.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),            // 49: bulrush.v1.GetGenesisResponse
-	(*RequestFundsRequest)(nil),           // 50: bulrush.v1.RequestFundsRequest
-	(*RequestFundsResponse)(nil),          // 51: bulrush.v1.RequestFundsResponse
-	(*ReadRecordsRequest)(nil),            // 52: bulrush.v1.ReadRecordsRequest
-	(*ReadRecordsResponse)(nil),           // 53: bulrush.v1.ReadRecordsResponse
+	(*ProvisionalResult)(nil),             // 8: bulrush.v1.ProvisionalResult
+	(*SubmitStreamResponse)(nil),          // 9: bulrush.v1.SubmitStreamResponse
+	(*LookupTransferRequest)(nil),         // 10: bulrush.v1.LookupTransferRequest
+	(*LookupTransferResponse)(nil),        // 11: bulrush.v1.LookupTransferResponse
+	(*Entry)(nil),                         // 12: bulrush.v1.Entry
+	(*PositionedEntry)(nil),               // 13: bulrush.v1.PositionedEntry
+	(*CommitChain)(nil),                   // 14: bulrush.v1.CommitChain
+	(*GetProofRequest)(nil),               // 15: bulrush.v1.GetProofRequest
+	(*GetProofResponse)(nil),              // 16: bulrush.v1.GetProofResponse
+	(*ExpiryQuery)(nil),                   // 17: bulrush.v1.ExpiryQuery
+	(*GetExpiryProofsRequest)(nil),        // 18: bulrush.v1.GetExpiryProofsRequest
+	(*ExpiryProof)(nil),                   // 19: bulrush.v1.ExpiryProof
+	(*GetExpiryProofsResponse)(nil),       // 20: bulrush.v1.GetExpiryProofsResponse
+	(*GetAccountRequest)(nil),             // 21: bulrush.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),            // 22: bulrush.v1.GetAccountResponse
+	(*GetAccountProofsRequest)(nil),       // 23: bulrush.v1.GetAccountProofsRequest
+	(*AccountProof)(nil),                  // 24: bulrush.v1.AccountProof
+	(*GetAccountProofsResponse)(nil),      // 25: bulrush.v1.GetAccountProofsResponse
+	(*Position)(nil),                      // 26: bulrush.v1.Position
+	(*ListAccountTransfersRequest)(nil),   // 27: bulrush.v1.ListAccountTransfersRequest
+	(*ListAccountTransfersResponse)(nil),  // 28: bulrush.v1.ListAccountTransfersResponse
+	(*Block)(nil),                         // 29: bulrush.v1.Block
+	(*BlockRange)(nil),                    // 30: bulrush.v1.BlockRange
+	(*ReadBlocksRequest)(nil),             // 31: bulrush.v1.ReadBlocksRequest
+	(*ReadBlocksResponse)(nil),            // 32: bulrush.v1.ReadBlocksResponse
+	(*StreamBlocksRequest)(nil),           // 33: bulrush.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),          // 34: bulrush.v1.StreamBlocksResponse
+	(*GetCommitChainRequest)(nil),         // 35: bulrush.v1.GetCommitChainRequest
+	(*GetCommitChainResponse)(nil),        // 36: bulrush.v1.GetCommitChainResponse
+	(*StreamCommitChainsRequest)(nil),     // 37: bulrush.v1.StreamCommitChainsRequest
+	(*StreamCommitChainsResponse)(nil),    // 38: bulrush.v1.StreamCommitChainsResponse
+	(*Pruned)(nil),                        // 39: bulrush.v1.Pruned
+	(*GetStatusRequest)(nil),              // 40: bulrush.v1.GetStatusRequest
+	(*CatchUpProgress)(nil),               // 41: bulrush.v1.CatchUpProgress
+	(*GetStatusResponse)(nil),             // 42: bulrush.v1.GetStatusResponse
+	(*ListPeersRequest)(nil),              // 43: bulrush.v1.ListPeersRequest
+	(*Peer)(nil),                          // 44: bulrush.v1.Peer
+	(*ListPeersResponse)(nil),             // 45: bulrush.v1.ListPeersResponse
+	(*ListEvidenceRequest)(nil),           // 46: bulrush.v1.ListEvidenceRequest
+	(*Evidence)(nil),                      // 47: bulrush.v1.Evidence
+	(*ListEvidenceResponse)(nil),          // 48: bulrush.v1.ListEvidenceResponse
+	(*GetGenesisRequest)(nil),             // 49: bulrush.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),            // 50: bulrush.v1.GetGenesisResponse
+	(*RequestFundsRequest)(nil),           // 51: bulrush.v1.RequestFundsRequest
+	(*RequestFundsResponse)(nil),          // 52: bulrush.v1.RequestFundsResponse
+	(*ReadRecordsRequest)(nil),            // 53: bulrush.v1.ReadRecordsRequest
+	(*ReadRecordsResponse)(nil),           // 54: bulrush.v1.ReadRecordsResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
-	13, // 0: bulrush.v1.GetTransferParametersResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	14, // 0: bulrush.v1.GetTransferParametersResponse.commit_chain:type_name -> bulrush.v1.CommitChain
 	0,  // 1: bulrush.v1.SubmitRequest.transfers:type_name -> bulrush.v1.Transfer
 	3,  // 2: bulrush.v1.SubmitResponse.results:type_name -> bulrush.v1.Result
 	7,  // 3: bulrush.v1.SubmitStreamResponse.results:type_name -> bulrush.v1.TaggedResult
-	13, // 4: bulrush.v1.SubmitStreamResponse.commit_chains:type_name -> bulrush.v1.CommitChain
-	3,  // 5: bulrush.v1.LookupTransferResponse.result:type_name -> bulrush.v1.Result
-	0,  // 6: bulrush.v1.Entry.transfer:type_name -> bulrush.v1.Transfer
-	11, // 7: bulrush.v1.PositionedEntry.entry:type_name -> bulrush.v1.Entry
-	12, // 8: bulrush.v1.GetProofResponse.entry:type_name -> bulrush.v1.PositionedEntry
-	13, // 9: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	16, // 10: bulrush.v1.GetExpiryProofsRequest.transfers:type_name -> bulrush.v1.ExpiryQuery
-	18, // 11: bulrush.v1.GetExpiryProofsResponse.proofs:type_name -> bulrush.v1.ExpiryProof
-	23, // 12: bulrush.v1.GetAccountProofsResponse.earlier:type_name -> bulrush.v1.AccountProof
-	23, // 13: bulrush.v1.GetAccountProofsResponse.later:type_name -> bulrush.v1.AccountProof
-	25, // 14: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
-	12, // 15: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
-	25, // 16: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
-	11, // 17: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
-	29, // 18: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	28, // 19: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
-	29, // 20: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	28, // 21: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
-	13, // 22: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	13, // 23: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	40, // 24: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
-	43, // 25: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
-	46, // 26: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
-	0,  // 27: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
-	3,  // 28: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	1,  // 29: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
-	4,  // 30: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	6,  // 31: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	6,  // 32: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
-	9,  // 33: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	14, // 34: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	17, // 35: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
-	20, // 36: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	22, // 37: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
-	26, // 38: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	30, // 39: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	32, // 40: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	52, // 41: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
-	34, // 42: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	36, // 43: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	39, // 44: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	42, // 45: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	45, // 46: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	48, // 47: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	50, // 48: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	2,  // 49: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
-	5,  // 50: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	8,  // 51: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	8,  // 52: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
-	10, // 53: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	15, // 54: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	19, // 55: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
-	21, // 56: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	24, // 57: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
-	27, // 58: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	31, // 59: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	33, // 60: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	53, // 61: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	35, // 62: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	37, // 63: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	41, // 64: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	44, // 65: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	47, // 66: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	49, // 67: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	51, // 68: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	49, // [49:69] is the sub-list for method output_type
-	29, // [29:49] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 4: bulrush.v1.SubmitStreamResponse.commit_chains:type_name -> bulrush.v1.CommitChain
+	8,  // 5: bulrush.v1.SubmitStreamResponse.provisional_results:type_name -> bulrush.v1.ProvisionalResult
+	3,  // 6: bulrush.v1.LookupTransferResponse.result:type_name -> bulrush.v1.Result
+	0,  // 7: bulrush.v1.Entry.transfer:type_name -> bulrush.v1.Transfer
+	12, // 8: bulrush.v1.PositionedEntry.entry:type_name -> bulrush.v1.Entry
+	13, // 9: bulrush.v1.GetProofResponse.entry:type_name -> bulrush.v1.PositionedEntry
+	14, // 10: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	17, // 11: bulrush.v1.GetExpiryProofsRequest.transfers:type_name -> bulrush.v1.ExpiryQuery
+	19, // 12: bulrush.v1.GetExpiryProofsResponse.proofs:type_name -> bulrush.v1.ExpiryProof
+	24, // 13: bulrush.v1.GetAccountProofsResponse.earlier:type_name -> bulrush.v1.AccountProof
+	24, // 14: bulrush.v1.GetAccountProofsResponse.later:type_name -> bulrush.v1.AccountProof
+	26, // 15: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
+	13, // 16: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	26, // 17: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
+	12, // 18: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
+	30, // 19: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	29, // 20: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
+	30, // 21: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	29, // 22: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
+	14, // 23: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	14, // 24: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	41, // 25: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
+	44, // 26: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
+	47, // 27: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
+	0,  // 28: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
+	3,  // 29: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
+	1,  // 30: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
+	4,  // 31: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	6,  // 32: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	6,  // 33: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
+	10, // 34: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	15, // 35: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	18, // 36: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
+	21, // 37: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	23, // 38: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
+	27, // 39: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	31, // 40: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	33, // 41: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	53, // 42: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	35, // 43: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	37, // 44: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	40, // 45: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	43, // 46: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	46, // 47: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	49, // 48: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	51, // 49: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	2,  // 50: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
+	5,  // 51: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	9,  // 52: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	9,  // 53: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
+	11, // 54: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	16, // 55: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	20, // 56: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
+	22, // 57: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	25, // 58: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
+	28, // 59: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	32, // 60: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	34, // 61: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	54, // 62: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	36, // 63: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	38, // 64: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	42, // 65: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	45, // 66: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	48, // 67: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	50, // 68: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	52, // 69: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	50, // [50:70] is the sub-list for method output_type
+	30, // [30:50] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_bulrush_v1_bulrush_proto_init() }
@@ -4195,14 +4310,14 @@ func file_bulrush_v1_bulrush_proto_init() {
 		return
 	}
 	file_bulrush_v1_bulrush_proto_msgTypes[0].OneofWrappers = []any{}
-	file_bulrush_v1_bulrush_proto_msgTypes[8].OneofWrappers = []any{}
+	file_bulrush_v1_bulrush_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulrush_v1_bulrush_proto_rawDesc), len(file_bulrush_v1_bulrush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

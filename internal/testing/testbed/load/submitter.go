@@ -95,6 +95,7 @@ func (s *submitter) getCounters() map[string]int {
 		counters["invalid_answers"] += int(stats.InvalidAnswerCount)
 		counters["certificates"] += int(stats.CertificateCount)
 		counters["summit_proofs"] += int(stats.SummitProofCount)
+		counters["early_results"] += int(stats.EarlyResultCount)
 	}
 	return counters
 }

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+)
+
+const (
+	// reportDelay is the time from a block's first proof to the final results and proofs of the other nodes.
+	reportDelay    = 50 * time.Millisecond
+	collectorIndex = 3
+)
+
+// earlyNetwork is what the nodes of one test share.
+type earlyNetwork struct {
+	*rpctest.Chain
+	// changeResults returns what a node sends instead of a true provisional result.
+	changeResults    func(api.ProvisionalResult) []api.ProvisionalResult
+	withholdsProof   bool
+	orderedAt        atomic.Pointer[time.Time]
+	provisionalCount atomic.Int64
+}
+
+// earlyBackend orders the transfers with the amount 1 and drops the others.
+type earlyBackend struct {
+	*earlyNetwork
+	isCollector bool
+}
+
+func (b earlyBackend) GetStatus() api.NodeStatus {
+	status := b.Chain.GetStatus()
+	status.IsValidator, status.ValidatorIndex = b.isCollector, collectorIndex
+	return status
+}
+
+func (b earlyBackend) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+	if request.Transfers[0].Amount != 1 {
+		return
+	}
+	b.orderedAt.Store(new(time.Now()))
+	b.Order(request.Transfers...)
+	final, _ := b.LookupTransfer(ctx, request.Transfers[0].ComputeID(b.Network.ChainID), DefaultThreshold, true)
+	if request.DeliverProvisional != nil {
+		b.provisionalCount.Add(1)
+		request.DeliverProvisional(b.changeResults(api.ProvisionalResult{
+			Outcome: final.Outcome, Height: final.Height, Index: final.Index, Path: final.Inclusion.Path, Collector: collectorIndex,
+		}))
+	}
+	time.AfterFunc(reportDelay, func() { deliver([]api.Result{final}) })
+}
+
+func (b earlyBackend) WaitForCommitChain(ctx context.Context, height Height, threshold Percent, _ bool) (*api.CommitChain, error) {
+	if err := b.WaitUntilFinal(ctx, height, threshold); err != nil {
+		return nil, err
+	}
+	if !b.isCollector {
+		time.Sleep(time.Until(b.orderedAt.Load().Add(reportDelay)))
+	} else if b.withholdsProof {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &api.CommitChain{Summit: b.BuildSummitProof(height)}, nil
+}
+
+func TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock(t *testing.T) {
+	type results = []api.ProvisionalResult
+	keepResult := func(result api.ProvisionalResult) results { return results{result} }
+	loseBlock := func(result api.ProvisionalResult) results {
+		result.Index, result.Path = 1, []Hash{{1}}
+		return results{result}
+	}
+	for name, test := range map[string]struct {
+		changeResults              func(api.ProvisionalResult) results
+		withholdsProof, skipProofs bool
+		expectedDelay              time.Duration
+	}{
+		"honest nodes": {changeResults: keepResult},
+		"lost block":   {changeResults: loseBlock, expectedDelay: reportDelay},
+		"lost block and its replacement": {changeResults: func(result api.ProvisionalResult) results {
+			return append(loseBlock(result), result)
+		}},
+		"false outcome": {expectedDelay: reportDelay, changeResults: func(result api.ProvisionalResult) results {
+			result.Outcome = transfer.InsufficientFunds
+			return results{result}
+		}},
+		"false height": {expectedDelay: reportDelay, changeResults: func(result api.ProvisionalResult) results {
+			result.Height += 5
+			return results{result}
+		}},
+		"silent collector": {changeResults: keepResult, withholdsProof: true, expectedDelay: reportDelay},
+		"skipped proofs":   {changeResults: keepResult, skipProofs: true, expectedDelay: reportDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				const fanOut = maxInlineProofStreams + 1
+				network := &earlyNetwork{Chain: rpctest.NewChain(t, "test"), changeResults: test.changeResults, withholdsProof: test.withholdsProof}
+				backends := []api.Backend{earlyBackend{network, true}}
+				for range fanOut {
+					backends = append(backends, earlyBackend{network, false})
+				}
+				client, _ := startClient(t, network.Chain, Config{FanOut: fanOut, SkipProofs: test.skipProofs}, backends...)
+				for paymentID := range uint64(maxInlineProofTransfers + 1) {
+					client.SubmitAsync(signTransfer(network.Chain, 1, paymentID, 2), SubmitOptions{}, func(Result) {})
+				}
+				// The first transfer makes the client search for the collector.
+				var result Result
+				for paymentID := range uint64(2) {
+					time.Sleep(reportDelay)
+					result = client.Submit(t.Context(), signTransfer(network.Chain, 0, paymentID, 1), SubmitOptions{})
+				}
+				delay, stats := time.Since(*network.orderedAt.Load()), client.GetStats()
+				expectResult(t, result, StatusFinal, "")
+				if delay != test.expectedDelay || result.Outcome != Applied || result.Height != 2 || result.Index != 0 || result.SendCount != fanOut {
+					t.Errorf("the result is %+v after %s, expected applied at height 2 after %s and %d copies", result, delay, test.expectedDelay, fanOut)
+				}
+				if stats.InvalidAnswerCount != 0 || stats.AvoidedNodeCount != 0 || stats.HedgedCount != 0 || stats.ResentCount != 0 {
+					t.Errorf("the statistics are %+v, expected no penalty and no further copy", stats)
+				}
+				if count := network.provisionalCount.Load(); (count == 0) != test.skipProofs {
+					t.Errorf("%d provisional results were requested, with SkipProofs %t", count, test.skipProofs)
+				}
+				client.Close()
+				client.submitter.mutex.Lock()
+				defer client.submitter.mutex.Unlock()
+				if count := len(client.submitter.provisionalGroups); count != 0 {
+					t.Errorf("%d provisional groups are left, expected none", count)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,68 @@
+package payments
+
+import (
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+// maxQueuedSpeculations limits the blocks that wait for the dispatcher. Provisional results may be omitted.
+const maxQueuedSpeculations = 4
+
+// speculation is a block that may still lose. It reaches no cache, and no waiter ends because of it.
+type speculation struct {
+	block     *orderedBlock
+	collector chain.ValidatorIndex
+}
+
+// buildOrderedBlock takes the results of Execute or Speculate.
+func (s *Service) buildOrderedBlock(block *chain.Block, commit chain.Commit, payload *ledger.Payload, outcomes []byte) *orderedBlock {
+	ordered := s.newOrderedBlock(block, commit)
+	for index, entries := 0, payload.GetEntries(); index < len(entries); index++ {
+		ordered.addEntry(entries[index].ID, outcomes[index])
+	}
+	return ordered
+}
+
+// OnSpeculation implements a part of replica.Listener.
+func (s *Service) OnSpeculation(block *chain.Block, payload application.Payload, collector chain.ValidatorIndex) {
+	if s.waiters.provisionalCount.Load() == 0 {
+		return
+	}
+	if commit, outcomes, found := s.config.Ledger.FindSpeculatedOutcomes(block.ID); found && commit.OutcomeCount != 0 {
+		s.waiters.queueSpeculation(speculation{s.buildOrderedBlock(block, commit, payload.(*ledger.Payload), outcomes), collector})
+	}
+}
+
+func (w *waiterSet) queueSpeculation(queued speculation) {
+	w.queueMutex.Lock()
+	if len(w.queuedSpeculations) < maxQueuedSpeculations {
+		w.queuedSpeculations = append(w.queuedSpeculations, queued)
+	}
+	w.queueMutex.Unlock()
+	w.wakeDispatcher()
+}
+
+// deliverProvisionalResults serves the linked waiters that have requested them, one call per submission.
+func (w *waiterSet) deliverProvisionalResults(speculated speculation) {
+	resultsBySubmission := map[*submission][]api.ProvisionalResult{}
+	w.mutex.Lock()
+	for index, id := range speculated.block.ids {
+		for linked := w.byID[id]; linked != nil; linked = linked.next {
+			if owner := linked.submission; owner.deliverProvisional != nil {
+				resultsBySubmission[owner] = append(resultsBySubmission[owner],
+					api.ProvisionalResult{RequestIndex: linked.requestIndex, Index: uint32(index), Collector: speculated.collector})
+			}
+		}
+	}
+	w.mutex.Unlock()
+	for owner, results := range resultsBySubmission {
+		for index := range results {
+			result := &results[index]
+			ordered := speculated.block.buildResult(result.Index, true)
+			result.Height, result.Outcome, result.Path = ordered.Height, ordered.Outcome, ordered.Inclusion.Path
+		}
+		owner.deliverProvisional(results)
+	}
+}
