@@ -40,6 +40,8 @@ type continuousReads struct {
 	sequence              uint64
 	isPending, wasLagging bool
 	expectedHeight        chain.Height
+	// waitsForLag postpones each read until another node has reported a transfer that the reader has not.
+	waitsForLag bool
 }
 
 func (c *continuousReads) GetPendingRead() uint64 {
@@ -48,6 +50,9 @@ func (c *continuousReads) GetPendingRead() uint64 {
 	}
 	if !c.isPending {
 		c.updatePayloadHeight(c.reader.run)
+		if c.waitsForLag && c.reader.heights[chain.NetworkThreshold] >= c.payloadHeight {
+			return 0
+		}
 		c.sequence, c.isPending, c.expectedHeight = c.sequence+1, true, c.payloadHeight
 		c.wasLagging = c.reader.heights[chain.NetworkThreshold] < c.expectedHeight
 	}
@@ -91,13 +96,16 @@ func TestCitationsConfirmReadsWithoutStatements(t *testing.T) {
 func checkContinuousReads(t *testing.T, generate func(seed uint64, validatorCount int) *Scenario, dropsStatements bool) {
 	t.Parallel()
 	laggingReadCount := 0
-	for seed := range uint64(24) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	// A continuous read begins when its node has just caught up, so the first seeds run again with waitsForLag.
+	const seedCount, repeatedSeedCount = 24, 4
+	for index := range uint64(seedCount + repeatedSeedCount) {
+		seed, waitsForLag := index%seedCount, index >= seedCount
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			scenario, checker := generate(seed, 7), &readChecker{t: t, dropsStatements: dropsStatements}
 			scenario.script = func(r *run) {
 				for _, reader := range r.nodes {
 					if reader.isHonest() {
-						reader.reads = &continuousReads{readChecker: checker, reader: reader}
+						reader.reads = &continuousReads{readChecker: checker, reader: reader, waitsForLag: waitsForLag}
 					}
 				}
 			}
@@ -105,6 +113,7 @@ func checkContinuousReads(t *testing.T, generate func(seed uint64, validatorCoun
 			laggingReadCount += checker.laggingReadCount
 		})
 	}
+	t.Logf("%d confirmed reads began at a lagging node", laggingReadCount)
 	if laggingReadCount == 0 {
 		t.Error("no read that began at a lagging node was confirmed")
 	}
