@@ -32,7 +32,8 @@ func runStaleObserver(c *Cluster) {
 		for account.isSuccess() && second-lag >= 0 && heights[second-lag] > account.Response.Height {
 			lag++
 		}
-		if lag > 6 && observer.callMethod("/readyz", Request{}).isSuccess() {
+		// A state is stale at an age of 10 s, and lag counts the current second too.
+		if lag > 11 && observer.callMethod("/readyz", Request{}).isSuccess() {
 			staleCount, largestLag = staleCount+1, max(largestLag, lag-1)
 		}
 	}
@@ -155,6 +156,7 @@ func runObserverInStall(c *Cluster) {
 	if c.getTime()-start > 9*time.Second {
 		observer.recordFailure("slow-observer: first balance after %s", c.getTime()-start)
 	}
+	c.requireRepair()
 }
 
 // runNoInboundPort blocks the links among v3 to v6, as if none of them had an inbound port.
