@@ -187,6 +187,9 @@ func (c *Cluster) createNetwork() {
 		c.validators = append(c.validators, c.addNode(description, ""))
 	}
 	c.observer = c.addNode(NodeDescription{Name: "archive", Threshold: defaultThreshold}, "")
+	if c.workload.hasSecondArchive {
+		c.addNode(NodeDescription{Name: "second-archive", Threshold: defaultThreshold}, "")
+	}
 	original := c.validators[validatorCount-1]
 	if c.workload.hasTwin {
 		description := c.record.Nodes[original.index]
@@ -211,7 +214,7 @@ func (c *Cluster) createNetwork() {
 			}))
 		}
 		node.configuration = fmt.Sprintf(configurationFormat, node.peerAddress, overrides.String(), node.apiAddress,
-			node == c.observer, cmp.Or(c.workload.diskCap, "20GiB"), c.record.Nodes[node.index].Threshold, c.options.logLevel)
+			!c.record.Nodes[node.index].IsValidator, cmp.Or(c.workload.diskCap, "20GiB"), c.record.Nodes[node.index].Threshold, c.options.logLevel)
 		node.createDisk()
 		node.initializeHome()
 	}

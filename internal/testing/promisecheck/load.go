@@ -67,6 +67,10 @@ func newLoad(c *Cluster) *Load {
 		wallet := newWallet(c.options.seed, index)
 		load.wallets = append(load.wallets, wallet)
 		c.record.Balances[wallet.address] = []uint64{1_000_000, 20_000, 3000}[index%3]
+		if c.workload.maxBatchSize > 0 {
+			// Nodes refuse more than 16 overdrafts of one sender, which would limit the rate.
+			c.record.Balances[wallet.address] += 1 << 32
+		}
 	}
 	c.record.Balances[load.getPayer().address] = 1 << 30
 	return load

@@ -3,7 +3,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"regexp"
@@ -43,10 +45,10 @@ func (n *Node) readAbsences(queries []expiryQuery) {
 
 // settleTransfers resends each transfer without a proof until it has one. All clients must have stopped.
 func (c *Cluster) settleTransfers() {
-	var ids []string
-	for id := range c.record.Transfers {
-		ids = append(ids, id)
-	}
+	// A node rebuilds an old seal from its blocks, so a batch should need few of them.
+	ids := slices.SortedFunc(maps.Keys(c.record.Transfers), func(left, right string) int {
+		return cmp.Compare(c.record.Transfers[left].ExpiresAt, c.record.Transfers[right].ExpiresAt)
+	})
 	for deadline := time.Now().Add(livenessTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		if ids = slices.DeleteFunc(ids, func(id string) bool { return c.load.isSettled[id] }); len(ids) == 0 {
 			return

@@ -26,6 +26,8 @@ type Workload struct {
 	maxBatchSize      int
 	// window is the expiry window, by default longWindow.
 	window time.Duration
+	// hasSecondArchive keeps the blocks that are pruned while the first archive is down. Their transfers would have no proof.
+	hasSecondArchive bool
 	// hasLightLoad selects few accounts and a low rate.
 	hasLightLoad    bool
 	usesCommandLine bool
@@ -83,7 +85,7 @@ var workloads = []Workload{
 	{name: "disk-full", description: "some or all disks fill up and are freed later (mounts tmpfs)",
 		validatorCount: 4, parameters: shortEras, disk: diskTmpfs, isRepeating: true, runIteration: injectFullDisk},
 	{name: "pruned-return", description: "a validator returns from beyond its peers' retention and is needed for the quorum",
-		validatorCount: 4, parameters: shortEras, diskCap: "16MiB", maxBatchSize: 200, runIteration: injectPrunedReturn},
+		validatorCount: 4, parameters: shortEras, diskCap: "16MiB", maxBatchSize: 200, hasSecondArchive: true, runIteration: injectPrunedReturn},
 	{name: "twin", description: "one key runs in two processes, first on different sides of a partition",
 		validatorCount: 4, parameters: defaultEras, hasTwin: true, runIteration: injectTwin},
 	{name: "twin-flapping", description: "one key runs in two processes while links flap and nodes restart",
@@ -393,8 +395,9 @@ func injectPrunedReturn(c *Cluster) {
 	order := c.chooseValidators(len(c.validators))
 	absent, crashed, reference := order[0], order[1:1+c.getFaultTolerance()], order[len(order)-1]
 	killNodes(absent, c.observer)
-	isPruned := waitUntil(70*time.Second, func() bool { return reference.getEarliestHeight() > absent.finalHeight.Load()+50 })
-	c.logEvent("%s has earliest_height %d, is_pruned=%t", reference.name, reference.getEarliestHeight(), isPruned)
+	if !waitUntil(3*time.Minute, func() bool { return reference.getEarliestHeight() > absent.finalHeight.Load()+50 }) {
+		requireSuccess(fmt.Errorf("%s has earliest_height %d, expected over %d", reference.name, reference.getEarliestHeight(), absent.finalHeight.Load()+50))
+	}
 	killNodes(crashed...)
 	startNodes(absent, c.observer)
 	c.expectProgress("return from beyond retention", excludeNodes(c.nodes, crashed...)...)
