@@ -108,10 +108,17 @@ func (c *Core) advanceFinality() {
 		return
 	}
 	c.requestFinalBlocks()
-	// Clients wait for this leader's certificate, so it does not wait for the proposal.
-	if c.mustCertify {
+	if c.mustCertify && !c.isProposalImminent() {
 		c.buildCertificates()
 	}
+}
+
+// isProposalImminent reports whether this node is the first leader, has collected a certificate and waits only for
+// further units. The sync of its proofs would then delay the round, so they share that of the proposal.
+// Otherwise its clients do not wait for the proposal.
+func (c *Core) isProposalImminent() bool {
+	return c.isCollecting() && !c.hasTimedOut() && c.certifiedRound == c.round && !c.pacemaker.IsIdle() &&
+		c.now >= c.pacemaker.GetEntryTime()+c.config.Timing.MinRound && c.head != nil && !c.head.IsLastOfEra()
 }
 
 // detectFinality waits for the next Advance if an own unit is not durable yet. A crash could
