@@ -30,9 +30,9 @@ func (c *Certificate) Clone() *Certificate {
 }
 
 func cloneHeaders(headers []*Header) []*Header {
-	clones := make([]*Header, len(headers))
+	clones, values := make([]*Header, len(headers)), make([]Header, len(headers))
 	for index, header := range headers {
-		clones[index] = new(*header)
+		values[index], clones[index] = *header, &values[index]
 	}
 	return clones
 }

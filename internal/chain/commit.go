@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -62,7 +63,7 @@ func (n *Network) GetGenesisCommit() Commit { return Commit{BlockID: n.ChainID} 
 
 // ComputeHash returns the commit hash.
 func (c *Commit) ComputeHash() Hash {
-	return HashParts(DomainCommit, c.Append(make([]byte, 0, MaxCommitSize)))
+	return sha256.Sum256(c.Append(append(make([]byte, 0, 1+MaxCommitSize), DomainCommit)))
 }
 
 // Append appends the canonical encoding.

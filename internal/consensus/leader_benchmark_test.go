@@ -34,16 +34,7 @@ func measureCollections(b *testing.B, validatorCount, batchSize int) {
 	verifier := sigverify.New(core.validators.Keys...)
 	var collectTimes, proposeTimes []time.Duration
 	for round := chain.Round(1); round <= benchmarkRounds; round++ {
-		core.config.Self, core.config.Signer = core.leaders[0], generator.signers[core.leaders[0]]
-		if core.canOccupy(round-1, chain.PhaseConfirmation) {
-			core.signConfirmation(round-1, core.base)
-		}
-		core.pacemaker = pacemaker.New(pacemaker.Config{
-			Timing: core.config.Timing, Estimator: core.config.Estimator, TotalWeight: core.validators.TotalWeight,
-			Quorums: core.quorums,
-		})
-		core.enterRound(round)
-		advanceUntilUnblocked(core, core.now)
+		generator.beginCollection(core, round)
 		core.now += core.config.Timing.MinRound
 		var collectTime, proposeTime time.Duration
 		for batch := range slices.Chunk(generator.encodeConfirmations(core, round-1), batchSize) {
@@ -64,6 +55,20 @@ func measureCollections(b *testing.B, validatorCount, batchSize int) {
 		slices.Sort(samples)
 		b.ReportMetric(float64(samples[benchmarkRounds/2].Microseconds()), name)
 	}
+}
+
+// beginCollection makes core the first leader of round.
+func (g *roundGenerator) beginCollection(core *Core, round chain.Round) {
+	core.config.Self, core.config.Signer = core.leaders[0], g.signers[core.leaders[0]]
+	if core.canOccupy(round-1, chain.PhaseConfirmation) {
+		core.signConfirmation(round-1, core.base)
+	}
+	core.pacemaker = pacemaker.New(pacemaker.Config{
+		Timing: core.config.Timing, Estimator: core.config.Estimator, TotalWeight: core.validators.TotalWeight,
+		Quorums: core.quorums,
+	})
+	core.enterRound(round)
+	advanceUntilUnblocked(core, core.now)
 }
 
 // encodeConfirmations returns, in random order, a message of each validator without a unit of round.
@@ -95,7 +100,7 @@ func (g *roundGenerator) encodeConfirmations(core *Core, round chain.Round) (mes
 }
 
 // collectBatch handles messages, each from its Peer, and encodes the proposal if one follows.
-func collectBatch(t testing.TB, core *Core, verifier chain.Verifier, messages []Send) {
+func collectBatch(t testing.TB, core *Core, verifier chain.Verifier, messages []Send) Output {
 	var batch []Screened
 	for _, sent := range messages {
 		_, message, decodeErr := wire.Decode(core.config.Network, sent.Message)
@@ -109,7 +114,9 @@ func collectBatch(t testing.TB, core *Core, verifier chain.Verifier, messages []
 	for _, message := range verified {
 		core.HandleMessage(core.now, message)
 	}
-	for _, proposal := range advanceUntilUnblocked(core, core.now).Proposals {
+	output := advanceUntilUnblocked(core, core.now)
+	for _, proposal := range output.Proposals {
 		core.encodeMessage(proposal)
 	}
+	return output
 }
