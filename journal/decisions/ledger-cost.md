@@ -87,3 +87,10 @@ speculated blocks share runs without locks, so reusing them needs reference coun
 
 The node now subtracts the replay set's mappings from the runtime's memory limit after each collection. Subtracting all of a full set would leave 40 MiB and a collector that
 never stops, so the limit stays at 1.25 times the live heap plus 40 MiB or more.
+
+Real nodes ran `steady` for two minutes with 1 million accounts, on three cores that they shared with the clients. The peak is the largest in the testbed's report.
+
+| validators | final transfers/s of 22,000 offered | peak memory, MiB |
+| --- | --- | --- |
+| 1 | 22,005 | 175 |
+| 4, after the first change only | 19,350; the clients fell behind | 164 |
