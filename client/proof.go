@@ -67,7 +67,7 @@ func (c *Client) fetchProof(
 	}
 	request := &bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(threshold)}
 	request.AcceptSummitProof = acceptsSummit
-	verified, err := runSearch(ctx, c.Inspector, func(ctx context.Context, target *node) (*Proof, error) {
+	verified, err := searchTransfer(ctx, c, func(ctx context.Context, target *node) (*Proof, error) {
 		response, err := target.getService().GetProof(ctx, connect.NewRequest(request))
 		isDistant := isProofTooDistant(err) && threshold > chain.NetworkThreshold
 		if isDistant {

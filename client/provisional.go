@@ -8,7 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -21,6 +24,8 @@ const (
 	maxCollectorCalls = 3
 	// maxProvisionalLead is the distance above the last final result up to which a height causes calls.
 	maxProvisionalLead = 16
+	// maxReportLag is the time after a block's first proof within which a current node reports the block.
+	maxReportLag = 2 * time.Second
 )
 
 // provisionalGroup holds the attempts whose provisional results wait for the proof of one height.
@@ -128,6 +133,28 @@ func (s *submitter) verifyProvisionalResult(open *attempt, claim api.Result, pro
 	if proved.verifyResult(s.client.network, &claim) == nil {
 		open.claim = &claim
 		s.stats.EarlyResultCount++
+		s.earlyHeight, s.earlyResultAt = max(s.earlyHeight, claim.Height), time.Now()
 		s.acceptClaim(open)
 	}
+}
+
+// searchTransfer is runSearch for a transfer that may have ended with a provisional result, whose block no node need have
+// reported yet. After such a result, a negative response counts only if the node repeats it with that block.
+func searchTransfer[T any](ctx context.Context, client *Client, call func(context.Context, *node) (T, error)) (T, error) {
+	client.submitter.mutex.Lock()
+	height, reportDeadline := client.submitter.earlyHeight, client.submitter.earlyResultAt.Add(maxReportLag)
+	client.submitter.mutex.Unlock()
+	return runSearch(ctx, client.Inspector, func(ctx context.Context, target *node) (T, error) {
+		remaining := time.Until(reportDeadline)
+		value, err := call(ctx, target)
+		if remaining <= 0 || (!errors.Is(err, ErrNotFound) && connect.CodeOf(err) != connect.CodeNotFound) {
+			return value, err
+		}
+		// The repeated call reports any failure of the node.
+		_, _ = target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
+			Range:  &bulrushv1.BlockRange{FromHeight: uint64(height), ToHeight: uint64(height), HeadersOnly: true},
+			WaitMs: convert.ToMilliseconds(remaining), OmitFinalHeight: true,
+		}))
+		return call(ctx, target)
+	})
 }

@@ -45,7 +45,7 @@ func (b earlyBackend) Submit(ctx context.Context, request *api.SubmitRequest, de
 	}
 	b.orderedAt.Store(new(time.Now()))
 	b.Order(request.Transfers...)
-	final, _ := b.LookupTransfer(ctx, request.Transfers[0].ComputeID(b.Network.ChainID), DefaultThreshold, true)
+	final, _ := b.Chain.LookupTransfer(ctx, request.Transfers[0].ComputeID(b.Network.ChainID), DefaultThreshold, true)
 	if request.DeliverProvisional != nil {
 		b.provisionalCount.Add(1)
 		request.DeliverProvisional(b.changeResults(api.ProvisionalResult{
@@ -55,12 +55,28 @@ func (b earlyBackend) Submit(ctx context.Context, request *api.SubmitRequest, de
 	time.AfterFunc(reportDelay, func() { deliver([]api.Result{final}) })
 }
 
+func (n *earlyNetwork) getTimeUntilReport() time.Duration {
+	return time.Until(n.orderedAt.Load().Add(reportDelay))
+}
+
+func (n *earlyNetwork) LookupTransfer(ctx context.Context, id Hash, threshold Percent, withInclusion bool) (api.Result, error) {
+	if n.getTimeUntilReport() > 0 {
+		return api.Result{}, api.ErrNotFound
+	}
+	return n.Chain.LookupTransfer(ctx, id, threshold, withInclusion)
+}
+
+func (n *earlyNetwork) WaitUntilFinal(ctx context.Context, height Height, threshold Percent) error {
+	time.Sleep(n.getTimeUntilReport())
+	return n.Chain.WaitUntilFinal(ctx, height, threshold)
+}
+
 func (b earlyBackend) WaitForCommitChain(ctx context.Context, height Height, threshold Percent, _ bool) (*api.CommitChain, error) {
-	if err := b.WaitUntilFinal(ctx, height, threshold); err != nil {
+	if err := b.Chain.WaitUntilFinal(ctx, height, threshold); err != nil {
 		return nil, err
 	}
 	if !b.isCollector {
-		time.Sleep(time.Until(b.orderedAt.Load().Add(reportDelay)))
+		time.Sleep(b.getTimeUntilReport())
 	} else if b.withholdsProof {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -124,6 +140,9 @@ func TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock(t *testing.T) {
 				}
 				if count := network.provisionalCount.Load(); (count == 0) != test.skipProofs {
 					t.Errorf("%d provisional results were requested, with SkipProofs %t", count, test.skipProofs)
+				}
+				if found, err := client.LookupTransfer(t.Context(), result.ID, 0); err != nil || found.Status != StatusFinal {
+					t.Errorf("the look-up after the result gives %+v and %v, expected the final transfer", found, err)
 				}
 				client.Close()
 				client.submitter.mutex.Lock()

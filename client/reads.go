@@ -25,7 +25,7 @@ func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent)
 		return Result{}, err
 	}
 	request := &bulrushv1.LookupTransferRequest{Id: id.String(), ThresholdPercent: uint32(threshold), WithPath: !c.skipProofs}
-	result, err := runSearch(ctx, c.Inspector, func(ctx context.Context, target *node) (Result, error) {
+	result, err := searchTransfer(ctx, c, func(ctx context.Context, target *node) (Result, error) {
 		response, err := target.getService().LookupTransfer(ctx, connect.NewRequest(request))
 		if err != nil {
 			return Result{}, err

@@ -106,6 +106,9 @@ type submitter struct {
 	streams           map[*node]*submitStream
 	claimGroups       map[claimKey]*claimGroup
 	provisionalGroups map[claimKey]*provisionalGroup
+	// earlyHeight is the highest height of an accepted provisional result, and earlyResultAt the time of the last one.
+	earlyHeight   Height
+	earlyResultAt time.Time
 	// expiryGroups holds the groups that can still grow.
 	expiryGroups map[expiryClaimKey]*expiryGroup
 	// prefetchedHeights holds, by threshold, the highest height whose proof was requested ahead.
