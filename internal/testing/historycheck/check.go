@@ -536,6 +536,7 @@ func (k *Checker) checkHistory(call *Call) {
 		k.expect(comparePositions(*next, from) > 0 && (len(expected) == 0 || comparePositions(*next, expected[0]) <= 0) &&
 			(len(response.Entries) == 0 || comparePositions(*next, response.Entries[len(response.Entries)-1].Position) > 0), "next", call, "next is %v from %v", *next, from)
 	} else if len(expected) > 0 {
+		k.expect(expected[0].Height > response.FinalHeight, "history-incomplete", call, "last page omits %v with final_height %d", expected[0], response.FinalHeight)
 		k.expectNotReported(call, "history-incomplete", expected[0].Height, node.Threshold, fmt.Sprintf("last page omits %v", expected[0]))
 	}
 }

@@ -105,7 +105,7 @@ func checkTampering(path string) (exitCode int) {
 		}},
 		{"P3-final-height-falls", func(call *Call, r *Response) bool {
 			r.FinalHeight /= 2
-			return r.FinalHeight > 10 && len(r.Blocks) == 0 && getThreshold(call) == 33 && baseline.getReportedHeight(call, 33).height > r.FinalHeight
+			return r.FinalHeight > 10 && len(r.Blocks) == 0 && call.Method == "ReadBlocks"
 		}},
 		{"P3-status-height-falls", func(_ *Call, r *Response) bool { r.FinalizedHeight /= 2; return r.State == "voting" }},
 		{"P1-lost-height", func(_ *Call, r *Response) bool { r.FinalizedHeight += 100000; return r.State == "voting" }},
