@@ -25,6 +25,8 @@ type attestationTally struct {
 	examinedCounts [chain.MaxLevelCount]int
 	// attestation is decoded once the tally is a quorum. It stays empty if it is malformed.
 	attestation chain.Attestation
+	// reportedThresholds has, by claim, the threshold of its last proof.
+	reportedThresholds [chain.MaxLevelCount]chain.Percent
 }
 
 type attestationState struct {
@@ -130,7 +132,7 @@ func detachProof(proof *chain.SummitProof) *chain.SummitProof {
 	return proof
 }
 
-// buildSummitProofs reports a proof for each claim that has gained signers and that names this
+// buildSummitProofs reports a proof for each claim whose threshold has grown and that names this
 // node's own commit hash. Proofs never reach the detector.
 func (c *Core) buildSummitProofs() {
 	for _, counted := range c.quorumTallies {
@@ -146,7 +148,9 @@ func (c *Core) buildSummitProofs() {
 			if c.validators.IsQuorum(counted.weight) {
 				c.raiseSigned(block)
 			}
-			if proof := c.newSummitProof(counted, block); proof.GetThreshold(c.validators) > c.getUnsafeThreshold() {
+			proof := c.newSummitProof(counted, block)
+			if threshold := proof.GetThreshold(c.validators); threshold > max(counted.reportedThresholds[index], c.getUnsafeThreshold()) {
+				counted.reportedThresholds[index] = threshold
 				c.output.SummitProofs = append(c.output.SummitProofs, detachProof(proof))
 			}
 		}

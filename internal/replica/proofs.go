@@ -116,6 +116,10 @@ func (r *Replica) logCoreProofs(output *consensus.Output) {
 
 	var detected, proved chain.FinalHeights
 	r.core.RaiseFinalHeights(&detected)
+	// Most outputs of a round raise no height.
+	if slices.EqualFunc(detected[:], r.finalHeights[:], func(height, final chain.Height) bool { return height <= final }) {
+		return
+	}
 	for _, proof := range r.proofs.logged {
 		proved.RaiseHeight(proof.height, proof.threshold)
 	}

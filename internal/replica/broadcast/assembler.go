@@ -147,7 +147,7 @@ func (a *Assembler) ComputeRootCost(shard *Shard) int {
 // Prune drops every broadcast before round belowRound of era, and makes Add drop
 // their shards from now on. It never moves that limit back.
 func (a *Assembler) Prune(era chain.Era, belowRound chain.Round) {
-	if a.isStale(Key{Era: era, Round: belowRound}) {
+	if a.isStale(Key{Era: era, Round: belowRound}) || (era == a.firstEra && belowRound == a.firstRound) {
 		return
 	}
 	a.firstEra, a.firstRound = era, belowRound
