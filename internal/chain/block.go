@@ -104,8 +104,11 @@ func (b *Block) Seal() *Block {
 }
 
 // EstimateMemory returns the approximate size of the decoded block in bytes.
-func (b *Block) EstimateMemory() int {
-	return 256 + 1024*len(b.Evidence) + 3*len(b.NextStandings) + 136*len(b.LeaseRequests) + 48*len(b.NextLeases)
+func (b *Block) EstimateMemory() int { return 256 + b.EstimateListsSize() }
+
+// EstimateListsSize returns the approximate size in bytes of the block's evidence, standings, lease requests and leases, decoded or encoded.
+func (b *Block) EstimateListsSize() int {
+	return 1024*len(b.Evidence) + 3*len(b.NextStandings) + 136*len(b.LeaseRequests) + 48*len(b.NextLeases)
 }
 
 func (b *Block) hasNextLeases() bool { return b.Rules >= RulesVersion2 && b.IsLastOfEra() }

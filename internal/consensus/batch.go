@@ -34,6 +34,9 @@ func (c *Core) countPageUnits(units []*dag.Unit, byteLimit int, getGrant func(*d
 		size += chain.MinHeaderFieldsSize
 		if (count == 0 || unit.Body != units[count-1].Body) && !bodies[unit.Body] {
 			bodies[unit.Body], size = true, size+bodyBytes+len(unit.Attestation)
+			if unit.Body.HasBlock {
+				size += unit.Vote.Header.EstimateListsSize()
+			}
 			for index, validator := range equivocators {
 				if cited := c.graph.GetCited(unit.Panorama, validator); cited != nil && cited != lastCited[index] {
 					lastCited[index], size = cited, size+len(cited.ID)

@@ -169,5 +169,5 @@ func decodeResponse(network *chain.Network, encoded []byte) (*response, error) {
 
 // getRecordSize estimates the encoded size of record.
 func getRecordSize(record *blockstore.Record) int {
-	return recordOverhead + len(record.Payload) + len(record.Outcomes) + 3*len(record.Block.NextStandings) + 1024*len(record.Block.Evidence)
+	return recordOverhead + len(record.Payload) + len(record.Outcomes) + record.Block.EstimateListsSize()
 }
