@@ -78,9 +78,10 @@ func TestChainOfSeveralTipPagesIsAdmittedAfterAnEraOverruns(t *testing.T) {
 				hostile.stopProcess(false)
 			}
 			changeLinks(r.restoreLink)
-			// A unit that it signs halfway through the chain could complete the checkpoint.
-			r.dropsMessage = func(sender, _ *node, message []byte) bool {
-				return sender == isolated && (message[0] == wire.KindUnits || message[0] == wire.KindUnitResponse) &&
+			// A unit that it signs halfway through the chain could complete the checkpoint, in its own DAG too.
+			// Without the payloads it cannot vote for the last block.
+			r.dropsMessage = func(_, receiver *node, message []byte) bool {
+				return receiver == isolated && message[0] == wire.KindPayloadResponse &&
 					isolated.getStatus().Counters.ForksAccepted <= wire.TipPageSize
 			}
 			t.Logf("the partition heals after %s", r.now)
