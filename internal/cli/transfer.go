@@ -122,9 +122,8 @@ func newTransferCommand() *cobra.Command {
 	command.Long = command.Short + exitStatusHelp
 	current.addThresholdFlag()
 	current.addTrustFlags()
+	current.addKeyFlag()
 	flags := command.Flags()
-	flags.StringVar(&current.trust.keyPath, "key", "", "the sender's key file (required); a genesis.json beside it is the trusted genesis,\n"+
-		"unless --genesis, --chain-id or $"+genesisVariable+" is set")
 	recipient := flags.String("to", "", "the recipient's address (required); hex is accepted only for an account that exists")
 	started := &payment{invocation: current}
 	flags.Var(decimalFlag{&started.request.Amount}, "amount", "the amount, without the fee (required)")

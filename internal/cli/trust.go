@@ -43,6 +43,11 @@ func (i *invocation) addTrustFlags() {
 	i.command.Flags().StringVar(&i.trust.chainID, "chain-id", "", "the trusted chain id; the genesis is then downloaded and checked against it")
 }
 
+func (i *invocation) addKeyFlag() {
+	i.command.Flags().StringVar(&i.trust.keyPath, "key", "", "the sender's key file (required); a genesis.json beside it is the trusted genesis,\n"+
+		"unless --genesis, --chain-id or $"+genesisVariable+" is set")
+}
+
 // findGenesisPath returns the path of the pinned genesis, or "".
 func (t *trustFlags) findGenesisPath() string {
 	if t.genesisPath != "" || t.chainID != "" {

@@ -66,9 +66,9 @@ func TestExportWithAMovedOrReformattedOriginLineIsRejected(t *testing.T) {
 	var rows strings.Builder
 	testutil.RequireNoError(t, writeAccountList(&rows, StreamAccounts(testAccounts)))
 	for variant, expectedError := range map[string]string{
-		rows.String() + strings.Repeat(",\n", maxPrefixSize) + originLine:  "below the header row",
-		rows.String() + `"` + originLine + "\",\n":                         "below the header row",
-		strings.Replace(originLine, "# b", "#B", 1) + "\n" + rows.String(): "was edited",
+		rows.String() + strings.Repeat(",\n", fileio.MaxPrefixSize) + originLine: "below the header row",
+		rows.String() + `"` + originLine + "\",\n":                               "below the header row",
+		strings.Replace(originLine, "# b", "#B", 1) + "\n" + rows.String():       "was edited",
 	} {
 		_, err := readListText(variant)
 		testutil.CheckErrorContains(t, err, expectedError)

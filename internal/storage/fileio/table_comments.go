@@ -1,4 +1,4 @@
-package genesis
+package fileio
 
 import (
 	"bufio"
@@ -12,14 +12,14 @@ import (
 var (
 	// formulaErrorPattern matches a first cell such as #N/A, #REF! or #NAME?.
 	formulaErrorPattern = regexp.MustCompile(`^#(N/A|NV|[A-Z/0]+[!?])[,;\t|]`)
-	balancePattern      = regexp.MustCompile(`^[\s"]*[0-9]+[\s"]*$`)
+	numberPattern       = regexp.MustCompile(`^[\s"]*[0-9]+[\s"]*$`)
 )
 
 // commentChecker passes on the lines below the header row. It fails at a line
 // that the CSV reader would skip as a comment although it has data.
 type commentChecker struct {
 	source *bufio.Reader
-	layout accountListLayout
+	layout tableLayout
 	// line is the unread part of the current line, and err the error that follows it.
 	line      []byte
 	err       error
@@ -47,7 +47,7 @@ func (c *commentChecker) Read(buffer []byte) (int, error) {
 
 func (c *commentChecker) checkLine() error {
 	lineNumber := c.layout.headerLine + c.lineCount
-	if bytes.Contains(c.line, []byte(exportMarker)) {
+	if c.layout.isOriginLine(string(c.line)) {
 		return fmt.Errorf("line %d: the origin line of an export is below the header row, as after sorting; "+
 			"copy the export again, or delete that line if you changed the rows on purpose", lineNumber)
 	}
@@ -55,8 +55,8 @@ func (c *commentChecker) checkLine() error {
 		return nil
 	}
 	fields := strings.Split(string(c.line), string(c.layout.separator))
-	hasBalance := c.layout.balanceIndex < len(fields) && balancePattern.MatchString(fields[c.layout.balanceIndex])
-	if hasBalance || addressPattern.Match(c.line) || formulaErrorPattern.Match(c.line) {
+	hasNumber := c.layout.numberIndex < len(fields) && numberPattern.MatchString(fields[c.layout.numberIndex])
+	if hasNumber || addressPattern.Match(c.line) || formulaErrorPattern.Match(c.line) {
 		return fmt.Errorf("line %d starts with # like a comment, but may be an account; "+
 			"delete the line, or remove the # or quote the first field to use it", lineNumber)
 	}

@@ -1,0 +1,124 @@
+package bulkpay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulrush-network/bulrush/client"
+)
+
+const (
+	maxConcurrentQueries = 256
+	retryDelay           = 250 * time.Millisecond
+)
+
+// retryQuery repeats query until Config.Timeout. Until one has succeeded, it reports a wrong URL or chain at once.
+func retryQuery[T any](ctx context.Context, j *Job, query func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	for {
+		value, err := query(ctx)
+		if err == nil {
+			j.hasReachedNode.Store(true)
+			return value, nil
+		}
+		reason := client.GetFailureReason(err)
+		if !j.hasReachedNode.Load() && !errors.Is(err, client.ErrStale) && (reason == client.ReasonUnreachable || reason == client.ReasonInvalidProof) {
+			return value, err
+		}
+		select {
+		case <-ctx.Done():
+			return value, err
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+func (j *Job) getAccount(ctx context.Context, address client.Address) (client.Account, error) {
+	account, err := retryQuery(ctx, j, func(ctx context.Context) (client.Account, error) { return j.Client.GetAccount(ctx, address) })
+	if err != nil {
+		return account, fmt.Errorf("read the account %s: %w", j.Network.FormatAddress(address), err)
+	}
+	return account, nil
+}
+
+// checkFunds requires that no transfer of the job is pending, so that the balance reflects each final row.
+func (j *Job) checkFunds(account client.Account, indexes []int) error {
+	var totalAmount uint64
+	for _, index := range indexes {
+		totalAmount += j.Rows[index].Amount
+	}
+	fee, rowCount := j.Network.Parameters.TransferFee, uint64(len(indexes))
+	if totalAmount > account.SpendableBalance || fee > (account.SpendableBalance-totalAmount)/rowCount {
+		return fmt.Errorf("insufficient funds: the unpaid rows need %d plus %d in fees, but %s can spend %d",
+			totalAmount, fee*rowCount, j.Network.FormatAddress(j.Key.GetPublicKey()), account.SpendableBalance)
+	}
+	return nil
+}
+
+func (j *Job) needsAccount(row *Row) bool {
+	return row.isHex || row.Amount < j.Network.Parameters.MinimumBalance
+}
+
+// findAccounts reports for the recipient of each row that needs an account whether it has one.
+func (j *Job) findAccounts(ctx context.Context, indexes []int) (map[client.Address]*bool, error) {
+	hasAccount := map[client.Address]*bool{}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentQueries)
+	for _, index := range indexes {
+		if row := &j.Rows[index]; j.needsAccount(row) && hasAccount[row.Recipient] == nil && groupContext.Err() == nil {
+			exists := new(bool)
+			hasAccount[row.Recipient] = exists
+			group.Go(func() error {
+				account, err := j.getAccount(groupContext, row.Recipient)
+				*exists = account.Exists
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return hasAccount, context.Cause(ctx)
+}
+
+// checkRows checks the rows at indexes against the chain's state, and returns those that can be sent now.
+// A row that needs the account which another row creates waits for the next pass, because transfers have no order.
+func (j *Job) checkRows(ctx context.Context, indexes []int) (readyIndexes []int, _ error) {
+	sender, err := j.getAccount(ctx, j.Key.GetPublicKey())
+	if err != nil {
+		return nil, err
+	}
+	hasAccount, err := j.findAccounts(ctx, indexes)
+	if err != nil {
+		return nil, err
+	}
+	isCreated := map[client.Address]bool{}
+	for _, index := range indexes {
+		if row := &j.Rows[index]; !j.needsAccount(row) && hasAccount[row.Recipient] != nil {
+			isCreated[row.Recipient] = true
+		}
+	}
+	var problems rowErrors
+	for _, index := range indexes {
+		row := &j.Rows[index]
+		if !j.needsAccount(row) || *hasAccount[row.Recipient] {
+			readyIndexes = append(readyIndexes, index)
+		} else if !isCreated[row.Recipient] && !problems.addError(j.describeMissingAccount(row)) {
+			break
+		}
+	}
+	return readyIndexes, errors.Join(problems.joinErrors(), j.checkFunds(sender, indexes))
+}
+
+func (j *Job) describeMissingAccount(row *Row) error {
+	if row.isHex {
+		return fmt.Errorf("line %d: %s has no account: %w", row.Line, row.Recipient, client.ErrUnknownRecipient)
+	}
+	return fmt.Errorf("line %d: amount is %d, but %s has no account, and creating one takes at least %d",
+		row.Line, row.Amount, j.Network.FormatAddress(row.Recipient), j.Network.Parameters.MinimumBalance)
+}

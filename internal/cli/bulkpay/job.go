@@ -1,0 +1,213 @@
+package bulkpay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulrush-network/bulrush/client"
+)
+
+const (
+	// batchSize transfers share one commit of the journal.
+	batchSize = 2048
+	// maxOpenBatchCount keeps transfers from being signed so early that they expire in the client.
+	maxOpenBatchCount = 8
+	// maxPassCount limits how often one run signs a row whose transfers keep expiring.
+	maxPassCount = 4
+)
+
+// Config describes a Job. Every field is required.
+type Config struct {
+	Client      *client.Client
+	Network     *client.Network
+	Key         *client.Key
+	Rows        []Row
+	JournalPath string
+	Threshold   client.Percent
+	// Timeout limits each query, and the wait for the result of each transfer.
+	Timeout time.Duration
+	// ReportProgress receives the number of final rows after each batch. Calls are not concurrent.
+	ReportProgress func(finalCount int)
+}
+
+// Job is one run over a CSV file. Each row has at most one transfer that can execute: a transfer is
+// durable in the journal before it is sent, and is replaced only after its expiry is proved.
+type Job struct {
+	Config
+	hasReachedNode atomic.Bool
+
+	// mutex guards the remaining fields while batches are open.
+	mutex   sync.Mutex
+	journal *journal
+	// records and reasons are indexed like Rows. A proved expiry clears the row's record.
+	records    []record
+	reasons    []client.Reason
+	finalCount int
+}
+
+// OpenJob locks and reads the journal. It fails if that is of other rows, another key or another chain.
+func OpenJob(config Config) (*Job, error) {
+	opened, records, err := openJournal(config.JournalPath, journalIdentity{
+		ChainID: config.Network.ChainID, Sender: config.Key.GetPublicKey(), RowsHash: hashRows(config.Rows), RowCount: uint32(len(config.Rows)),
+	})
+	if err != nil {
+		return nil, err
+	}
+	config.Threshold = max(config.Threshold, opened.header.Threshold)
+	opened.header.Threshold = config.Threshold
+	job := &Job{Config: config, journal: opened, records: records, reasons: make([]client.Reason, len(records))}
+	job.finalCount = len(job.selectRows(job.isFinal))
+	return job, nil
+}
+
+// Close releases the journal.
+func (j *Job) Close() error { return j.journal.closeFile() }
+
+// HasStarted reports whether any run may have sent a transfer.
+func (j *Job) HasStarted() bool { return !j.journal.isEmpty() }
+
+func (j *Job) isFinal(state *record) bool   { return state.Threshold >= j.Threshold }
+func (j *Job) isPending(state *record) bool { return !isUnsigned(state) && !j.isFinal(state) }
+func isUnsigned(state *record) bool         { return state.ExpiresAt == 0 }
+
+func (j *Job) selectRows(isSelected func(*record) bool) (indexes []int) {
+	for index := range j.records {
+		if isSelected(&j.records[index]) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// PayRows resolves the stored transfers, and then checks and pays the remaining rows. It returns nil once every row is final.
+func (j *Job) PayRows(ctx context.Context) error {
+	if err := j.sendBatches(ctx, j.selectRows(j.isPending), j.submitBatch); err != nil {
+		return err
+	}
+	for passCount := 0; ; passCount++ {
+		indexes := j.selectRows(isUnsigned)
+		if len(indexes) == 0 {
+			return nil
+		}
+		if passCount == maxPassCount {
+			return fmt.Errorf("the transfers of %d rows keep expiring", len(indexes))
+		}
+		indexes, err := j.checkRows(ctx, indexes)
+		if err != nil {
+			return err
+		}
+		if err := j.sendBatches(ctx, indexes, j.signAndSubmitBatch); err != nil {
+			return err
+		}
+	}
+}
+
+// sendBatches starts no batch after one has failed, but lets the open ones reach their results.
+func (j *Job) sendBatches(ctx context.Context, indexes []int, sendBatch func(context.Context, []int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxOpenBatchCount)
+	for batch := range slices.Chunk(indexes, batchSize) {
+		group.Go(func() error {
+			if err := context.Cause(groupContext); err != nil {
+				return err
+			}
+			return sendBatch(ctx, batch)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		_ = j.journal.commitRecords() // A lost result is obtained again by the next run.
+		return err
+	}
+	return j.journal.commitRecords()
+}
+
+func (j *Job) signAndSubmitBatch(ctx context.Context, indexes []int) error {
+	wallet, signedRecords := j.Client.NewWallet(j.Key), make([]record, 0, len(indexes))
+	for _, index := range indexes {
+		row := &j.Rows[index]
+		signed, err := retryQuery(ctx, j, func(ctx context.Context) (client.Transfer, error) {
+			return wallet.SignPayment(ctx, client.Payment{Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference.String()})
+		})
+		if err != nil {
+			return fmt.Errorf("sign line %d: %w", row.Line, err)
+		}
+		signedRecords = append(signedRecords, record{
+			RowIndex: uint32(index), PaymentID: signed.PaymentID, ExpiresAt: signed.ExpiresAt, MaxFee: signed.MaxFee, Signature: signed.Signature,
+		})
+	}
+	if err := j.storeRecords(signedRecords); err != nil {
+		return fmt.Errorf("store the signed transfers: %w", err)
+	}
+	return j.submitBatch(ctx, indexes)
+}
+
+func (j *Job) storeRecords(signedRecords []record) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for index := range signedRecords {
+		added := &signedRecords[index]
+		j.journal.appendRecord(added)
+		j.records[added.RowIndex] = *added
+	}
+	return j.journal.commitRecords()
+}
+
+func (j *Job) buildTransfer(index int) client.Transfer {
+	row, state := &j.Rows[index], &j.records[index]
+	return client.Transfer{
+		Sender: j.Key.GetPublicKey(), Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference,
+		PaymentID: state.PaymentID, ExpiresAt: state.ExpiresAt, MaxFee: state.MaxFee, Signature: state.Signature,
+	}
+}
+
+// submitBatch sends stored transfers, and returns an error unless each is final or expired.
+func (j *Job) submitBatch(ctx context.Context, indexes []int) (err error) {
+	transfers := make([]client.Transfer, 0, len(indexes))
+	for _, index := range indexes {
+		transfers = append(transfers, j.buildTransfer(index))
+	}
+	results := j.Client.SubmitMany(ctx, transfers, client.SubmitOptions{Threshold: j.Threshold, Timeout: j.Timeout})
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for position, index := range indexes {
+		result, state := &results[position], &j.records[index]
+		j.reasons[index] = result.Reason
+		switch {
+		case result.Status == client.StatusFinal:
+			state.Outcome, state.Threshold, state.Height, state.TimeMillis, state.Fee = result.Outcome, result.Threshold, result.Height, result.Time.UnixMilli(), result.Fee
+			j.journal.appendRecord(state)
+			j.finalCount++
+		case result.Status == client.StatusExpired:
+			*state = record{RowIndex: uint32(index)}
+			j.journal.appendRecord(state)
+		case err == nil && result.Reason == client.ReasonPruned:
+			err = fmt.Errorf("the nodes have pruned the result of line %d; add an archive as --node", j.Rows[index].Line)
+		case err == nil:
+			err = errors.Join(fmt.Errorf("the transfer of line %d has no result, for the reason %s", j.Rows[index].Line, result.Reason), result.Err)
+		}
+	}
+	j.ReportProgress(j.finalCount)
+	return err
+}
+
+// GetResult returns what is known about the row at index. A row that is not final has StatusUnknown,
+// even if it has no transfer, because a later run can pay it and be killed before it reports that.
+func (j *Job) GetResult(index int) client.Result {
+	state, result := &j.records[index], client.Result{Status: client.StatusUnknown, Reason: j.reasons[index]}
+	if !isUnsigned(state) {
+		result.Transfer = j.buildTransfer(index)
+		result.ID = result.Transfer.ComputeID(j.Network.ChainID)
+	}
+	if j.isFinal(state) {
+		result.Status, result.Outcome, result.Threshold, result.Height = client.StatusFinal, state.Outcome, state.Threshold, state.Height
+		result.Time, result.Fee = time.UnixMilli(state.TimeMillis).UTC(), state.Fee
+	}
+	return result
+}

@@ -1,0 +1,199 @@
+package bulkpay
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+)
+
+// journalMagic includes the version of the format.
+var journalMagic = [16]byte([]byte("bulrush pay v01\n"))
+
+var (
+	headerSize = binary.Size(journalHeader{}) + crc32.Size
+	recordSize = binary.Size(record{})
+)
+
+// journalIdentity is what a rerun must not change.
+type journalIdentity struct {
+	ChainID  client.Hash
+	Sender   client.Address
+	RowsHash client.Hash
+	RowCount uint32
+}
+
+// journalHeader starts the file, followed by its checksum. It fits one disk sector, so a write replaces it atomically.
+type journalHeader struct {
+	Magic    [16]byte
+	Identity journalIdentity
+	// Threshold is the highest that a run has requested.
+	Threshold client.Percent
+	// RecordCount records are committed. Bytes after them are from an interrupted commit, whose transfers were never sent.
+	RecordCount     uint64
+	RecordsChecksum uint32
+}
+
+// record is the state of one row. The last record of a row replaces the earlier ones.
+type record struct {
+	RowIndex uint32
+	// These fields complete the row to a signed transfer. ExpiresAt is 0 in a row that has none.
+	PaymentID, ExpiresAt, MaxFee uint64
+	Signature                    client.Signature
+	// These fields are 0 until the transfer is final.
+	Outcome    client.Outcome
+	Threshold  client.Percent
+	Height     client.Height
+	TimeMillis int64
+	Fee        uint64
+}
+
+// journalFile is the part of os.File that a journal uses.
+type journalFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
+// journal is an append-only file of records. The header counts the committed ones, so that an interrupted
+// commit, which is harmless, differs from a truncated or damaged file, which could cause a second payment.
+type journal struct {
+	path   string
+	lock   *flock.Flock
+	file   journalFile
+	header journalHeader
+	// uncommitted holds the encoded records that the next commit writes.
+	uncommitted []byte
+	// commitErr fails every commit after a failed one, because a second sync can succeed although the data is lost.
+	commitErr error
+}
+
+// openJournal locks the journal at path, which it creates if necessary, and returns the last record of each row.
+func openJournal(path string, identity journalIdentity) (*journal, []record, error) {
+	lock := flock.New(path)
+	if isLocked, err := lock.TryLock(); err != nil {
+		return nil, nil, fmt.Errorf("open the journal: %w", err)
+	} else if !isLocked {
+		return nil, nil, fmt.Errorf("another run has locked the journal %s; wait until it ends", path)
+	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("open the journal: %w", err), lock.Close())
+	}
+	opened := &journal{path: path, lock: lock, file: file}
+	records, err := opened.readRecords(identity)
+	if err == nil {
+		// The previous run may have been killed between a write and its sync.
+		err = errors.Join(file.Sync(), fileio.SyncDirectory(filepath.Dir(path)))
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("journal %s: %w", path, err), opened.closeFile())
+	}
+	return opened, records, nil
+}
+
+func (j *journal) readRecords(identity journalIdentity) ([]record, error) {
+	const damageAdvice = "restore it, or find the paid rows with `bulrush history` once the expiry window has passed"
+	encoded := make([]byte, headerSize+1)
+	readCount, err := j.file.ReadAt(encoded, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	// A power loss during the first write can leave a header of zeros.
+	isEmpty := readCount <= headerSize && len(bytes.Trim(encoded, "\x00")) == 0
+	_, _ = binary.Decode(encoded, binary.BigEndian, &j.header) // The buffer is large enough.
+	if !isEmpty && (j.header.Magic != journalMagic || !bytes.Equal(encoded[:headerSize], j.encodeHeader())) {
+		return nil, errors.New("its header is damaged or of another format; " + damageAdvice)
+	}
+	records := make([]record, identity.RowCount)
+	if j.isEmpty() {
+		j.header = journalHeader{Magic: journalMagic, Identity: identity}
+		return records, nil
+	}
+	if err := j.header.Identity.checkRerun(identity); err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(io.NewSectionReader(j.file, int64(headerSize), int64(j.header.RecordCount)*int64(recordSize)))
+	if err != nil {
+		return nil, err
+	}
+	if uint64(len(body)/recordSize) != j.header.RecordCount || crc32.ChecksumIEEE(body) != j.header.RecordsChecksum {
+		return nil, errors.New("it is truncated or damaged; " + damageAdvice)
+	}
+	for ; len(body) > 0; body = body[recordSize:] {
+		var decoded record
+		_, _ = binary.Decode(body, binary.BigEndian, &decoded) // The buffer is large enough.
+		if decoded.RowIndex >= identity.RowCount {
+			return nil, fmt.Errorf("a record has the row index %d, expected less than %d", decoded.RowIndex, identity.RowCount)
+		}
+		records[decoded.RowIndex] = decoded
+	}
+	return records, nil
+}
+
+func (i journalIdentity) checkRerun(rerun journalIdentity) error {
+	const advice = "to complete those payments. Another --out pays every row again"
+	switch {
+	case i.ChainID != rerun.ChainID:
+		return fmt.Errorf("it has transfers for chain %s, but this is chain %s; use the first chain %s", i.ChainID, rerun.ChainID, advice)
+	case i.Sender != rerun.Sender:
+		return fmt.Errorf("it has transfers from the key %s, but --key is %s; use the first key %s", i.Sender, rerun.Sender, advice)
+	case i != rerun:
+		return fmt.Errorf("the CSV file has changed since its %d rows were first sent; use the first file %s", i.RowCount, advice)
+	default:
+		return nil
+	}
+}
+
+// isEmpty reports whether no transfer can have been sent.
+func (j *journal) isEmpty() bool { return j.header.RecordCount == 0 }
+
+func (j *journal) encodeHeader() []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, &j.header) // Every field has a fixed size.
+	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+}
+
+// appendRecord adds a record to the next commit.
+func (j *journal) appendRecord(added *record) {
+	j.uncommitted, _ = binary.Append(j.uncommitted, binary.BigEndian, added) // Every field has a fixed size.
+}
+
+// commitRecords makes the appended records durable.
+func (j *journal) commitRecords() error {
+	if len(j.uncommitted) == 0 {
+		return j.commitErr
+	}
+	if j.isEmpty() {
+		j.writeDurably(j.encodeHeader(), 0)
+	}
+	j.writeDurably(j.uncommitted, int64(headerSize)+int64(j.header.RecordCount)*int64(recordSize))
+	if j.commitErr == nil {
+		j.header.RecordCount += uint64(len(j.uncommitted) / recordSize)
+		j.header.RecordsChecksum = crc32.Update(j.header.RecordsChecksum, crc32.IEEETable, j.uncommitted)
+		j.writeDurably(j.encodeHeader(), 0)
+	}
+	j.uncommitted = j.uncommitted[:0]
+	return j.commitErr
+}
+
+// writeDurably does nothing after a failure, which it records in commitErr.
+func (j *journal) writeDurably(data []byte, offset int64) {
+	if j.commitErr == nil {
+		_, j.commitErr = j.file.WriteAt(data, offset)
+	}
+	if j.commitErr == nil {
+		j.commitErr = j.file.Sync()
+	}
+}
+
+func (j *journal) closeFile() error { return errors.Join(j.file.Close(), j.lock.Close()) }

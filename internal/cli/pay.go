@@ -1,0 +1,212 @@
+package cli
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/cli/bulkpay"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+)
+
+const (
+	journalSuffix    = ".journal"
+	progressBarWidth = 40
+)
+
+// bulkPayment is one run of the pay command.
+type bulkPayment struct {
+	*invocation
+	csvPath, resultsPath string
+}
+
+// payOutput describes all runs so far. Amount and Fee are the totals that the sender has paid.
+type payOutput struct {
+	RowCount      int    `json:"rows"`
+	AppliedCount  int    `json:"applied"`
+	RejectedCount int    `json:"rejected"`
+	UnknownCount  int    `json:"unknown"`
+	Amount        uint64 `json:"amount"`
+	Fee           uint64 `json:"fee"`
+}
+
+func newPayCommand() *cobra.Command {
+	command, current := newNodeCommand("pay --node URL --key FILE --csv FILE --out RESULTS.csv", "Pay each row of a CSV file exactly once", 2*defaultTransferTimeout)
+	command.Long = command.Short + ".\nAll rows and the funds are checked first. After any interruption, repeat the command with the same --out:\n" +
+		"the file RESULTS.csv" + journalSuffix + " holds the signed transfers. Another --out pays every row again.\n" +
+		"The exit status is 0 if every row moved funds, 3 if all are final but some have another outcome, and otherwise 1."
+	current.addThresholdFlag()
+	current.addTrustFlags()
+	current.addKeyFlag()
+	started := &bulkPayment{invocation: current}
+	command.Flags().StringVar(&started.csvPath, "csv", "", "the payments, with the columns address, amount and reference (required)")
+	command.Flags().StringVar(&started.resultsPath, "out", "", "the CSV file for the result of each row; it identifies these payments in a rerun (required)")
+	command.RunE = func(*cobra.Command, []string) error {
+		if current.trust.keyPath == "" || started.csvPath == "" || started.resultsPath == "" {
+			return errors.New("--key, --csv and --out are required")
+		}
+		key, err := client.LoadKey(current.trust.keyPath)
+		if err != nil {
+			return err
+		}
+		signal.Ignore(syscall.SIGPIPE) // A closed pipe must not interrupt the payments.
+		return current.runWithClient(func(_ context.Context, connected *client.Client, network *client.Network) error {
+			return started.payFile(connected, network, key)
+		})
+	}
+	return command
+}
+
+func (p *bulkPayment) payFile(connected *client.Client, network *client.Network, key *client.Key) error {
+	file, err := os.Open(p.csvPath)
+	if err != nil {
+		return fmt.Errorf("--csv: %w", err)
+	}
+	defer file.Close()
+	rows, err := bulkpay.ReadRows(file, network)
+	if err != nil {
+		return err
+	}
+	if err := p.resolveResultsPath(); err != nil {
+		return fmt.Errorf("--out: %w", err)
+	}
+	bar := newProgressBar(p.command.ErrOrStderr(), len(rows))
+	job, err := bulkpay.OpenJob(bulkpay.Config{
+		Client: connected, Network: network, Key: key, Rows: rows, JournalPath: p.resultsPath + journalSuffix,
+		Threshold: p.getThreshold(), Timeout: p.timeout, ReportProgress: bar.drawProgress,
+	})
+	if err != nil {
+		return err
+	}
+	defer job.Close()
+	if info, err := os.Stat(p.resultsPath); err == nil && info.Size() > 0 && !job.HasStarted() {
+		return fmt.Errorf("--out: %s exists, but %s has no transfers; if it holds the results of these payments, restore that journal, and otherwise use a new path",
+			p.resultsPath, job.JournalPath)
+	}
+	var totalAmount uint64
+	for index := range rows {
+		totalAmount += rows[index].Amount
+	}
+	p.command.PrintErrf("%s with a total of %d, plus a fee of %d each\n", formatCount(len(rows), "row"), totalAmount, network.Parameters.TransferFee)
+
+	ctx, stop := signal.NotifyContext(p.command.Context(), os.Interrupt, syscall.SIGTERM)
+	err = job.PayRows(ctx)
+	stop()
+	bar.endLine()
+	if !job.HasStarted() {
+		return fmt.Errorf("%w\nnothing was sent", err)
+	}
+	return p.reportResults(job, err)
+}
+
+// resolveResultsPath follows symbolic links, so that every name of the results file has the same journal.
+func (p *bulkPayment) resolveResultsPath() error {
+	info, err := os.Stat(p.resultsPath)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		if _, err := os.Readlink(p.resultsPath); err == nil {
+			return fmt.Errorf("%s is a symbolic link to an absent file; pass the path of its target", p.resultsPath)
+		}
+		return nil
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%s is not a regular file", p.resultsPath)
+	}
+	p.resultsPath, err = filepath.EvalSymlinks(p.resultsPath)
+	return err
+}
+
+// reportResults writes the results file and the summary. paymentErr is the result of PayRows.
+func (p *bulkPayment) reportResults(job *bulkpay.Job, paymentErr error) error {
+	output := summarizeResults(job)
+	writeErr := fileio.WriteAtomically(p.resultsPath, func(destination io.Writer) error { return writeResults(destination, job) })
+	if err := p.printOutput(output, "%d of %s applied, %d rejected, %d unknown; paid %d and fees of %d\n",
+		output.AppliedCount, formatCount(output.RowCount, "row"), output.RejectedCount, output.UnknownCount, output.Amount, output.Fee); err != nil {
+		p.command.PrintErrf("warning: %v\n", err)
+	}
+	if err := errors.Join(paymentErr, writeErr); err != nil {
+		return fmt.Errorf("%w\nrepeat the command with the same --out to continue; it pays no row twice", err)
+	}
+	if output.RejectedCount > 0 {
+		return fmt.Errorf("%s: %w; see the column outcome of %s, and pay those from a new file", formatCount(output.RejectedCount, "row"), errRejected, p.resultsPath)
+	}
+	return nil
+}
+
+func summarizeResults(job *bulkpay.Job) payOutput {
+	output := payOutput{RowCount: len(job.Rows)}
+	for index := range job.Rows {
+		result := job.GetResult(index)
+		output.Fee += result.Fee
+		switch {
+		case result.Status != client.StatusFinal:
+			output.UnknownCount++
+		case result.Outcome != client.Applied:
+			output.RejectedCount++
+		default:
+			output.AppliedCount++
+			output.Amount += result.Transfer.Amount
+		}
+	}
+	return output
+}
+
+func writeResults(destination io.Writer, job *bulkpay.Job) error {
+	// The writer keeps its first error.
+	writer := csv.NewWriter(destination)
+	_ = writer.Write([]string{"address", "amount", "reference", "status", "outcome", "reason", "id", "height", "time", "fee", "line"})
+	for index := range job.Rows {
+		row, result := &job.Rows[index], buildResultOutput(job.GetResult(index))
+		_ = writer.Write([]string{
+			job.Network.FormatAddress(row.Recipient), strconv.FormatUint(row.Amount, 10), escapeCell(row.Reference.String()),
+			string(result.Status), result.Outcome, escapeCell(string(result.Reason)), result.ID, fmt.Sprint(result.Height), result.Time, fmt.Sprint(result.Fee), strconv.Itoa(row.Line),
+		})
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+// progressBar redraws one line of a terminal.
+type progressBar struct {
+	terminal io.Writer
+	rowCount int
+	start    time.Time
+	isDrawn  bool
+}
+
+// newProgressBar returns a bar that draws nothing unless destination is a terminal.
+func newProgressBar(destination io.Writer, rowCount int) *progressBar {
+	bar := &progressBar{terminal: io.Discard, rowCount: rowCount, start: time.Now()}
+	if file, isFile := destination.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode()&fs.ModeCharDevice != 0 {
+			bar.terminal = file
+		}
+	}
+	return bar
+}
+
+func (b *progressBar) drawProgress(finalCount int) {
+	b.isDrawn = true
+	fmt.Fprintf(b.terminal, "\r[%-*s] %d of %d final, %.1f s", progressBarWidth,
+		strings.Repeat("#", finalCount*progressBarWidth/b.rowCount), finalCount, b.rowCount, time.Since(b.start).Seconds())
+}
+
+func (b *progressBar) endLine() {
+	if b.isDrawn {
+		fmt.Fprintln(b.terminal)
+	}
+}

@@ -1,0 +1,255 @@
+package fileio
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// AddressColumn is the column that every Table has.
+	AddressColumn = "address"
+	// MaxPrefixSize is how far into a Table its header may be, and the limit on one row.
+	MaxPrefixSize = 64 << 10
+)
+
+// addressPattern keeps an account above the header from being skipped as a title.
+var addressPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}|(?i:br[0-9a-z]{59})`)
+
+// digitGroupPattern matches what follows the first comma of 6,000, 1,000.00 and 1,00,000.
+var digitGroupPattern = regexp.MustCompile(`^([0-9]{2},)*[0-9]{3}([^0-9-]|$)`)
+
+var errLongRow = fmt.Errorf("a row is longer than %d bytes, or a quote is not closed", MaxPrefixSize)
+
+// TableFormat names the columns of a Table besides AddressColumn, in lower case.
+type TableFormat struct {
+	// NumberColumn holds integers from 0 to MaxNumber.
+	NumberColumn string
+	MaxNumber    uint64
+	// TextColumn, unless it is empty, may be absent only from a header without unknown columns, which could be misspellings of it.
+	TextColumn string
+	// OriginMarker, unless it is empty, identifies the origin line of an export, which must precede the header.
+	OriginMarker string
+}
+
+func (f *TableFormat) isOriginLine(line string) bool {
+	return f.OriginMarker != "" && strings.Contains(line, f.OriginMarker)
+}
+
+// tableLayout says where the cells of a Table are.
+type tableLayout struct {
+	TableFormat
+	separator  rune
+	headerLine int
+	// textIndex is -1 without a text column.
+	addressIndex, numberIndex, textIndex int
+	columnCount                          int
+}
+
+// Table is a CSV file with an address and a number in each row, as people and spreadsheets save it. The columns have any
+// order and letter case. The separator is the comma, semicolon, tab or bar that the header uses. Other columns, rows above the
+// header, empty rows and lines that start with # are ignored, unless they may hold data. A line ends with LF, CRLF or CR.
+type Table struct {
+	// Prefix is the first MaxPrefixSize bytes of the text.
+	Prefix string
+	format TableFormat
+	source *bufio.Reader
+}
+
+// TableRow has the cells of one row, without surrounding space.
+type TableRow struct {
+	// Line is the number of the row's first line, from 1.
+	Line          int
+	Address, Text string
+	Number        uint64
+}
+
+// OpenTable reads the prefix of source.
+func OpenTable(source io.Reader, format TableFormat) (*Table, error) {
+	buffered := bufio.NewReaderSize(&lineEndReader{source: NewTextReader(source)}, MaxPrefixSize)
+	prefix, err := buffered.Peek(MaxPrefixSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return &Table{Prefix: string(prefix), format: format, source: buffered}, nil
+}
+
+// ReadRows finds the header. The rows can be read once. They continue after an invalid row, and end after invalid CSV syntax.
+func (t *Table) ReadRows() (iter.Seq2[TableRow, error], error) {
+	layout, err := findLayout(t.Prefix, t.format)
+	if err != nil {
+		return nil, err
+	}
+	return func(yield func(TableRow, error) bool) {
+		if err := readTableRows(t.source, layout, yield); err != nil {
+			yield(TableRow{}, err)
+		}
+	}, nil
+}
+
+// lineEndReader converts CRLF and CR to LF. Spreadsheets on macOS can write CR, which encoding/csv does not accept.
+type lineEndReader struct {
+	source                io.Reader
+	followsCarriageReturn bool
+}
+
+func (r *lineEndReader) Read(buffer []byte) (int, error) {
+	readCount, err := r.source.Read(buffer)
+	converted := buffer[:0]
+	for _, character := range buffer[:readCount] {
+		if character == '\r' {
+			converted = append(converted, '\n')
+		} else if character != '\n' || !r.followsCarriageReturn {
+			converted = append(converted, character)
+		}
+		r.followsCarriageReturn = character == '\r'
+	}
+	return len(converted), err
+}
+
+func readTableRows(buffered *bufio.Reader, layout tableLayout, yield func(TableRow, error) bool) error {
+	for range layout.headerLine {
+		_, _ = buffered.ReadSlice('\n') // These lines are buffered, and the last may lack its line feed.
+	}
+	limited := &io.LimitedReader{R: &commentChecker{source: buffered, layout: layout}}
+	reader := newCSVReader(limited, layout.separator)
+	for {
+		limited.N = MaxPrefixSize
+		row, err := reader.Read()
+		if limited.N == 0 {
+			return errLongRow
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if parseError, found := errors.AsType[*csv.ParseError](err); found {
+			return fmt.Errorf("line %d: %w", layout.headerLine+parseError.StartLine, parseError.Err)
+		}
+		if err != nil {
+			return err
+		}
+		lineNumber, _ := reader.FieldPos(0)
+		lineNumber += layout.headerLine
+		if slices.ContainsFunc(row, mayHideRow) {
+			return fmt.Errorf("line %d: a field has several lines and an address; check its quotes and line endings", lineNumber)
+		}
+		row = trimRow(row)
+		if len(row) == 0 {
+			continue
+		}
+		parsed, err := layout.parseRow(row)
+		if parsed.Line = lineNumber; err != nil {
+			err = fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		if !yield(parsed, err) {
+			return nil
+		}
+	}
+}
+
+func mayHideRow(field string) bool {
+	return strings.Contains(field, "\n") && addressPattern.MatchString(field)
+}
+
+func newCSVReader(source io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(source)
+	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
+	reader.ReuseRecord, reader.TrimLeadingSpace = true, separator != '\t'
+	return reader
+}
+
+// trimRow removes the space around each field, and the empty fields at the end.
+func trimRow(row []string) []string {
+	for index := range row {
+		row[index] = strings.TrimSpace(row[index])
+	}
+	for len(row) > 0 && row[len(row)-1] == "" {
+		row = row[:len(row)-1]
+	}
+	return row
+}
+
+func findLayout(prefix string, format TableFormat) (tableLayout, error) {
+	for lineIndex, line := range strings.Split(prefix, "\n") {
+		for _, separator := range ",;\t|" {
+			row, _ := newCSVReader(strings.NewReader(strings.ToLower(line)), separator).Read() // A line that is not CSV is not the header.
+			row = trimRow(row)
+			layout := tableLayout{
+				TableFormat: format, separator: separator, headerLine: lineIndex + 1, columnCount: len(row),
+				addressIndex: slices.Index(row, AddressColumn), numberIndex: slices.Index(row, format.NumberColumn), textIndex: -1,
+			}
+			if layout.addressIndex < 0 || layout.numberIndex < 0 {
+				continue
+			}
+			if slices.Contains(row[layout.addressIndex+1:], AddressColumn) || slices.Contains(row[layout.numberIndex+1:], format.NumberColumn) {
+				return layout, fmt.Errorf("line %d: the header has more than one %s or %s column", layout.headerLine, AddressColumn, format.NumberColumn)
+			}
+			if addressPattern.MatchString(line) {
+				return layout, fmt.Errorf("line %d has both the header and an address; a line end is missing", layout.headerLine)
+			}
+			err := layout.findTextColumn(row)
+			return layout, err
+		}
+		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !format.isOriginLine(line) {
+			return tableLayout{}, fmt.Errorf("line %d has an address but no header row precedes it; start the file with the line %s",
+				lineIndex+1, strings.TrimSuffix(AddressColumn+","+format.NumberColumn+","+format.TextColumn, ","))
+		}
+	}
+	return tableLayout{}, fmt.Errorf("no header row has the columns %s and %s; expected CSV text", AddressColumn, format.NumberColumn)
+}
+
+func (l *tableLayout) findTextColumn(header []string) error {
+	if l.TextColumn == "" {
+		return nil
+	}
+	l.textIndex = slices.Index(header, l.TextColumn)
+	if slices.Contains(header[l.textIndex+1:], l.TextColumn) {
+		return fmt.Errorf("line %d: the header has more than one %s column", l.headerLine, l.TextColumn)
+	}
+	for index, name := range header {
+		if l.textIndex < 0 && name != "" && index != l.addressIndex && index != l.numberIndex {
+			return fmt.Errorf("line %d: the header has the column %.40q but no column %s; rename a column, or add an empty one", l.headerLine, name, l.TextColumn)
+		}
+	}
+	return nil
+}
+
+func (l *tableLayout) parseRow(row []string) (parsed TableRow, err error) {
+	if len(row) <= max(l.addressIndex, l.numberIndex) {
+		return parsed, fmt.Errorf("row lacks a value for %s or %s", AddressColumn, l.NumberColumn)
+	}
+	if len(row) > l.columnCount {
+		return parsed, fmt.Errorf("row has %d fields, but the header has %d; write %ss without thousands separators, and quote a cell that contains %q",
+			len(row), l.columnCount, l.NumberColumn, l.separator)
+	}
+	number := row[l.numberIndex]
+	if next := l.numberIndex + 1; l.separator == ',' && next < len(row) && len(number) <= 3 && digitGroupPattern.MatchString(strings.Join(row[next:], ",")) {
+		return parsed, fmt.Errorf("%.3s,%.40s may be one %[3]s; write %[3]ss without thousands separators, or make %[3]s the last column", number, row[next], l.NumberColumn)
+	}
+	if parsed.Address = row[l.addressIndex]; l.textIndex >= 0 && l.textIndex < len(row) {
+		parsed.Text = row[l.textIndex]
+	}
+	// 1.000 and 1,000 are ambiguous, and 1E+15 has lost digits, so only digits are accepted.
+	if parsed.Number, err = strconv.ParseUint(number, 10, 64); err != nil || parsed.Number > l.MaxNumber {
+		return parsed, fmt.Errorf("%s %.40q is not a whole number from 0 to %d written with digits only%s", l.NumberColumn, number, l.MaxNumber, explainNumberFormat(number))
+	}
+	return parsed, nil
+}
+
+func explainNumberFormat(number string) string {
+	switch {
+	case strings.Contains(strings.ToUpper(number), "E+"):
+		return "; scientific notation may have lost digits"
+	case strings.ContainsAny(number, ".,"):
+		return "; a point or comma may separate thousands or decimals"
+	default:
+		return ""
+	}
+}
