@@ -17,3 +17,14 @@ The chain must name one process per validator and era, cheaply enough that a res
 | Who decides on an activation? | Before version 2 the proposer did, and one upgraded validator could stall a network. | It is a function of the leases: five-sixths of the unbanned weight, and at least a quorum. A block that says otherwise is invalid. |
 
 A build decodes the activation of a version that it lacks. It can therefore finish its last era, and say why it stops.
+
+## Large blocks
+
+Batches counted each proposal as about 900 bytes, but at 300 validators a block with 64 requests and a table has 16 KB and 64 signatures.
+Every scheduled leader may propose, also for past rounds, and the window lets a silent validator hold six such proposals.
+When 64 of 300 released theirs together, the next honest bundle had 4.5 MB and 18,241 signature checks, both over the limits of its receivers.
+Batches now count those lists, so such proposals are fetched in pages.
+
+In a simulation without CPU costs, 30 of 120 validators released 145 proposals to the next leaders. With requests and tables (1.2 MB), the next 30 rounds
+took 2.35 s and the longest 438 ms; without (61 KB), 1.26 s and 184 ms. The bytes grow with the square of the validator count, and 300 were not measured.
+Not built: a unit could omit the table, which every receiver recomputes anyway. That would save about two-thirds of those bytes.
