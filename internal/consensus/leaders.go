@@ -142,11 +142,9 @@ func (c *Core) listNewCollectors() []chain.ValidatorIndex {
 
 // listEligibleProposals returns the proposals of round that the node may confirm: those of
 // collectors, and those that over a third of the weight, and so an honest validator, has cited.
-// A proposal that could have a block but has none would only waste the round.
 func (c *Core) listEligibleProposals(round chain.Round, collectors []chain.ValidatorIndex) (eligible []*dag.Unit) {
 	for _, proposal := range c.proposals[round] {
-		if c.graph.IsFaulty(proposal.Creator) || (!proposal.Body.HasBlock && !proposal.Vote.IsLastOfEra()) ||
-			c.exceedsPayloadLimit(proposal) || c.isAheadOfClock(proposal) {
+		if c.graph.IsFaulty(proposal.Creator) || c.isUnconfirmable(proposal) || c.isAheadOfClock(proposal) {
 			continue
 		}
 		if (slices.Contains(collectors, proposal.Creator) && !c.exceedsComplaintLimit(proposal)) ||
@@ -155,6 +153,19 @@ func (c *Core) listEligibleProposals(round chain.Round, collectors []chain.Valid
 		}
 	}
 	return eligible
+}
+
+// isUnconfirmable depends only on proposal, so all honest validators agree.
+// A proposal that could have a block but has none would only waste the round.
+func (c *Core) isUnconfirmable(proposal *dag.Unit) bool {
+	return (!proposal.Body.HasBlock && !proposal.Vote.IsLastOfEra()) || c.exceedsPayloadLimit(proposal)
+}
+
+// hasUnconfirmableProposal reports whether leader has spent its turn of this round, since a second proposal would be an equivocation.
+func (c *Core) hasUnconfirmableProposal(leader chain.ValidatorIndex) bool {
+	return slices.ContainsFunc(c.proposals[c.round], func(proposal *dag.Unit) bool {
+		return proposal.Creator == leader && (c.isUnconfirmable(proposal) || c.exceedsComplaintLimit(proposal))
+	})
 }
 
 // hasNextProposal reports whether the next round already has an eligible proposal.

@@ -29,7 +29,8 @@ func (c *Core) measureProgress() pacemaker.Progress {
 	progress.IsQuorumAligned = c.pacemaker.IsCertificateOverdue(&progress) && c.isQuorumAligned()
 	leader, found := c.FindLeader()
 	if found && leader != c.config.Self {
-		progress.IsLeaderUnreachable = c.isKnownEquivocator(leader) || (!c.config.Host.IsConnected(leader) && !c.hasSparseLinks())
+		progress.HasLeaderFailed = c.isKnownEquivocator(leader) || c.hasUnconfirmableProposal(leader) ||
+			(!c.config.Host.IsConnected(leader) && !c.hasSparseLinks())
 	}
 	if c.round == 0 || (!c.isCollecting() && !c.hasTimedOut()) {
 		return progress

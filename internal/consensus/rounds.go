@@ -34,6 +34,8 @@ type roundState struct {
 	nextEraLeaders []chain.ValidatorIndex
 	// hasForwarded is set once entries were sent in this round.
 	hasForwarded bool
+	// hasHedged is set once a hedge has ended the first attempt of this round.
+	hasHedged bool
 	// recoveryEndRound is the first round that may be idle again after a stall or a restart.
 	recoveryEndRound chain.Round
 
@@ -136,7 +138,7 @@ func (c *Core) enterRound(round chain.Round) {
 		c.scoreChain(c.base.Vote)
 	}
 	c.round, c.leaders = round, c.rankLeaders(round)
-	c.hasForwarded, c.expectations, c.repairState = false, c.expectations[:0], repairState{}
+	c.hasForwarded, c.hasHedged, c.expectations, c.repairState = false, false, c.expectations[:0], repairState{}
 	c.leadsNextRound = slices.Index(c.rankLeaders(round+1), c.config.Self) == 0
 	ownRank := slices.Index(c.leaders, c.config.Self)
 	if ownRank < 0 {
@@ -200,6 +202,10 @@ func (c *Core) performAction(action pacemaker.Action) bool {
 		c.beginAttempt()
 		return true
 	case pacemaker.ActionSkipLeader:
+		c.beginAttempt()
+		return true
+	case pacemaker.ActionHedge:
+		c.hasHedged = true
 		c.beginAttempt()
 		return true
 	case pacemaker.ActionShareUnits:

@@ -69,6 +69,11 @@ func (c *Core) completeRound(proposal *dag.Unit) {
 	if proposal != nil {
 		rank := slices.Index(c.leaders, proposal.Creator)
 		isLate := c.pacemaker.RecordExchange(c.now, rank)
+		// A hedge was a timeout only if the first leader has failed.
+		if c.hasHedged && rank != 0 {
+			c.config.Counters.LeaderTimeouts++
+			c.output.LeaderTimeoutCount++
+		}
 		c.judgeTurns(proposal, rank, isLate)
 		c.head = proposal.Vote
 		c.setBase(proposal)

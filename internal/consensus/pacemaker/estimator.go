@@ -12,6 +12,8 @@ const (
 	delayPercentile = 40
 	// slowStreakLength is the number of slow rounds in succession that raise the estimate at once.
 	slowStreakLength = 3
+	// recentSampleCount is the number of rounds that GetUpperEstimate covers.
+	recentSampleCount = 6
 	// maxGrowthPercent limits the estimate in percent of the one before the last sample.
 	maxGrowthPercent = 150
 )
@@ -41,6 +43,12 @@ func (e *DelayEstimator) AddSample(duration time.Duration) {
 	streak := slices.Min(e.samples[len(e.samples)-slowStreakLength:])
 	// The added millisecond lets the estimate leave a value near zero.
 	e.estimate = min(max(percentile, streak), e.estimate*maxGrowthPercent/100+time.Millisecond)
+}
+
+// GetUpperEstimate returns the second longest of the latest rounds, so one slow leader does not raise it.
+func (e *DelayEstimator) GetUpperEstimate() time.Duration {
+	recent := slices.Sorted(slices.Values(e.samples[max(0, len(e.samples)-recentSampleCount):]))
+	return recent[len(recent)-2]
 }
 
 // GetEstimate returns the estimate.

@@ -7,7 +7,7 @@
 //  2. A collector that holds a quorum of units of the previous round proposes when its turn comes.
 //     The turns of the collectors follow each other in rank order.
 //  3. The validator confirms the proposal of any collector and enters the next round.
-//  4. A timeout begins the next attempt. If no leader succeeds, the validator closes the round with a witness.
+//  4. A hedge or a timeout begins the next attempt. If no leader succeeds, the validator closes the round with a witness.
 //
 // Invariants:
 //  1. The round only grows. Within a round, the attempt only grows.
@@ -75,9 +75,11 @@ type Action uint8
 const (
 	// ActionWait does nothing.
 	ActionWait Action = iota
-	// ActionTimeOut and ActionSkipLeader send the own units to the collectors of a new attempt.
+	// ActionTimeOut, ActionSkipLeader and ActionHedge send the own units to the collectors of a new attempt.
+	// A hedge precedes the timeout of a first leader that is slower than usual, and may still succeed.
 	ActionTimeOut
 	ActionSkipLeader
+	ActionHedge
 	// ActionShareUnits broadcasts the collected units, which are no quorum, with the proposal that
 	// they confirm. Validators that never got that proposal can then complete the quorum.
 	ActionShareUnits
@@ -92,7 +94,7 @@ const (
 
 func (a Action) String() string {
 	return [...]string{
-		"wait", "time-out", "skip-leader", "share-units", "begin-witness-step", "propose", "close-round",
+		"wait", "time-out", "skip-leader", "hedge", "share-units", "begin-witness-step", "propose", "close-round",
 	}[a]
 }
 
@@ -149,6 +151,7 @@ type roundState struct {
 	attemptStarts [5]time.Duration
 	// timeoutAt ends the attempt. timeoutLag is the longest time from such an end to its handling.
 	timeoutAt, timeoutLag time.Duration
+	hedgeDelay            time.Duration
 	hasSharedUnits        bool
 	backoff               backoffMode
 }
@@ -195,7 +198,7 @@ func (p *Pacemaker) EnterRound(now time.Duration, start RoundStart) {
 		start: start, enteredAt: now, timeoutAt: now + p.GetTimeout(), oneThirdAt: NoDeadline,
 		collectingAt: NoDeadline, witnessStepAt: NoDeadline, quorumAt: NoDeadline, witnessQuorumAt: NoDeadline,
 	}
-	p.attemptStarts[0] = now
+	p.attemptStarts[0], p.hedgeDelay = now, p.getHedgeDelay()
 	if p.start.IsIdle {
 		p.timeoutAt += p.config.Timing.IdleRound
 	}
@@ -216,7 +219,7 @@ func (p *Pacemaker) AdvanceRound(now time.Duration, progress *Progress) Duty {
 		}
 	}
 	switch duty.Action {
-	case ActionTimeOut, ActionSkipLeader:
+	case ActionTimeOut, ActionSkipLeader, ActionHedge:
 		p.beginNextAttempt(now)
 	case ActionShareUnits:
 		p.hasSharedUnits = true

@@ -11,8 +11,8 @@ type Progress struct {
 	NeedsWitnessStep bool
 	// IsIdle is set if a proposal would neither order nor prove anything.
 	IsIdle bool
-	// IsLeaderUnreachable is set if the last collector is disconnected or has equivocated.
-	IsLeaderUnreachable bool
+	// HasLeaderFailed is set if the last collector is disconnected, has equivocated, or has made a proposal that nobody may confirm.
+	HasLeaderFailed bool
 	// HasRoundEnded is set if more than a third of the weight has a unit of this round or a later one.
 	HasRoundEnded bool
 

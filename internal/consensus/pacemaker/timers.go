@@ -9,6 +9,10 @@ const (
 	maxDoubledTimeout = 500 * time.Millisecond
 	// maxTimeoutShift keeps the doubling from overflowing.
 	maxTimeoutShift = 10
+	// upperHedgePercent is the shortest hedge delay in percent of the upper estimate.
+	upperHedgePercent = 110
+	// maxUncertifiedHedgedRounds is the number of rounds after a certificate in which validators hedge.
+	maxUncertifiedHedgedRounds = 4
 	// roundPerAbsentValidator is the time in which half of a 2 MB/s uplink sends one peer a bundle. A validator
 	// that is a quorum alone waits for nobody, and absent validators cannot return from behind its send queue.
 	roundPerAbsentValidator = 2 * time.Millisecond
@@ -34,6 +38,8 @@ const (
 	marginWaitPercent = 15
 	// backupWaitPercent is the shortest collection of a backup leader, in which the forwarded entries arrive.
 	backupWaitPercent = 50
+	// hedgePercent is the shortest wait for the first leader before the second gets the units too.
+	hedgePercent = 150
 )
 
 // timer makes action due from expiresAt on.
@@ -43,10 +49,11 @@ type timer struct {
 }
 
 // listTimers returns all timers, by falling priority.
-func (p *Pacemaker) listTimers(progress *Progress) [7]timer {
+func (p *Pacemaker) listTimers(progress *Progress) [8]timer {
 	return [...]timer{
 		{ActionTimeOut, p.timeoutAt},
 		{ActionSkipLeader, p.getSkipTime(progress)},
+		{ActionHedge, p.getHedgeTime()},
 		{ActionCloseRound, p.getCloseTime(progress)},
 		{ActionShareUnits, p.getShareTime(progress)},
 		p.getLeaderTimer(progress),
@@ -72,10 +79,26 @@ func (p *Pacemaker) getAttemptDuration() time.Duration {
 }
 
 func (p *Pacemaker) getSkipTime(progress *Progress) time.Duration {
-	if progress.IsLeaderUnreachable && p.attempt < min(maxSkippedAttempts, p.start.LeaderCount-1) {
+	if progress.HasLeaderFailed && p.attempt < min(maxSkippedAttempts, p.start.LeaderCount-1) {
 		return p.enteredAt
 	}
 	return NoDeadline
+}
+
+// getHedgeDelay returns the wait for the first leader, at most the timeout. It is above nearly all recent rounds.
+func (p *Pacemaker) getHedgeDelay() time.Duration {
+	timeout := p.GetTimeout()
+	delay := max(timeout*hedgePercent/timeoutPercent, p.config.Estimator.GetUpperEstimate()*upperHedgePercent/100)
+	return min(delay, timeout)
+}
+
+// getHedgeTime applies only while rounds certify blocks. Otherwise the first leader is unlikely to be the cause.
+func (p *Pacemaker) getHedgeTime() time.Duration {
+	if p.attempt > 0 || p.start.LeaderCount < 2 || p.start.IsIdle || p.HasWitnessStep() || p.backoff != backoffNone ||
+		p.certifiedRound == 0 || p.start.Round > p.certifiedRound+maxUncertifiedHedgedRounds {
+		return NoDeadline
+	}
+	return p.enteredAt + p.hedgeDelay
 }
 
 // getShareTime does not apply to round 1, whose units confirm no proposal.

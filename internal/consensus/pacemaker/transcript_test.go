@@ -138,7 +138,7 @@ func (s *transcript) updateProgress(t *testing.T, command *datadriven.TestData) 
 	}
 	for key, flag := range map[string]*bool{
 		"orphans-head": &units.OrphansHead, "needs-witnesses": &progress.NeedsWitnessStep,
-		"nothing-to-order": &progress.IsIdle, "unreachable": &progress.IsLeaderUnreachable,
+		"nothing-to-order": &progress.IsIdle, "unreachable": &progress.HasLeaderFailed,
 		"ended": &progress.HasRoundEnded, "uncertified": &progress.HasUncertifiedSummit,
 		"aligned": &progress.IsQuorumAligned,
 	} {
