@@ -17,6 +17,9 @@ const (
 	minComparedPayloadBytes = 2 << 10
 )
 
+// A leader postpones an early era end until verdictRounds after a poor turn, by about maxVerdictWaitBlocks at most.
+const verdictRounds, maxVerdictWaitBlocks = 6, 12
+
 // turn is a round and a rank in its schedule.
 type turn struct {
 	round chain.Round
@@ -141,6 +144,17 @@ func (c *Core) listComplaints(round chain.Round) (complaints []chain.Complaint) 
 	}
 	slices.Sort(complaints)
 	return complaints[:min(len(complaints), chain.MaxComplaints)]
+}
+
+// isVerdictPending reports whether an early era end with an own block on parent would leave a failed turn with
+// too few reports. The wait also keeps the delays of that turn and of the era change from adding up.
+func (c *Core) isVerdictPending(parent *dag.Block) bool {
+	earlier := parent.GetAncestor(max(parent.Height, maxVerdictWaitBlocks) - maxVerdictWaitBlocks)
+	if earlier.Header != nil && earlier.Leases.AllowsEraEnd(earlier.Header.Round) {
+		return false
+	}
+	return slices.Index(c.leaders, c.config.Self) != 0 ||
+		slices.ContainsFunc(c.poorTurns, func(poor turn) bool { return poor.round+verdictRounds > c.round })
 }
 
 // scoreChain brings the scoreboard to the chain that ends in head.

@@ -17,6 +17,9 @@ const (
 	// maxLateSkipCount limits the leaders of a round that are skipped for lateness. Without it, such a
 	// succession could omit every honest candidate, and so lead for the rest of the era.
 	maxLateSkipCount = 3
+	// minUnsteadyMissCount is the number of those bundles that a first leader must miss to yield to the second.
+	// Its machine is then probably overloaded (journal/decisions/latency-tail.md).
+	minUnsteadyMissCount = 2
 	// absentRounds is the age of a validator's latest unit from which it is skipped beyond that limit.
 	absentRounds = 32
 	// rankingLag is the age of the latest bundle that the order of a round's leaders depends on.
@@ -49,7 +52,24 @@ func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
 			lateCount++
 		}
 	}
+	// Only two candidates compete, so hostile leaders that omit units at most double their share of the turns.
+	if len(preferred) >= 2 {
+		missCount := c.countMissedBundles(preferred[0], bundles)
+		if missCount >= minUnsteadyMissCount && c.countMissedBundles(preferred[1], bundles) < missCount {
+			preferred[0], preferred[1] = preferred[1], preferred[0]
+		}
+	}
 	return append(preferred, skipped...)
+}
+
+// countMissedBundles returns the number of bundles in which validator is not on time.
+func (c *Core) countMissedBundles(validator chain.ValidatorIndex, bundles []*dag.Unit) (count int) {
+	for _, top := range bundles {
+		if !c.isOnTime(validator, top) {
+			count++
+		}
+	}
+	return count
 }
 
 // listRecentBundles returns the proposals in the base's downset from its last timelyRounds up to lastRound.

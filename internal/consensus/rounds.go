@@ -226,15 +226,19 @@ func (c *Core) performAction(action pacemaker.Action) bool {
 func (c *Core) countTimeout() {
 	attempt := c.pacemaker.GetAttempt()
 	if attempt <= pacemaker.StalledAttempt {
-		c.config.Counters.LeaderTimeouts++
-		c.output.LeaderTimeoutCount++
-		c.config.Logger.Debug("leader timeout", "round", c.round, "attempt", attempt, "leaders", c.listCollectors())
+		c.countLeaderTimeout(attempt)
 	}
 	if attempt == pacemaker.StalledAttempt {
 		c.config.Counters.Stalls++
 		c.mustDetect = true
 		c.beginRecoveryRounds()
 	}
+}
+
+func (c *Core) countLeaderTimeout(attempt int) {
+	c.config.Counters.LeaderTimeouts++
+	c.output.LeaderTimeoutCount++
+	c.config.Logger.Debug("leader timeout", "round", c.round, "attempt", attempt, "leaders", c.listCollectors())
 }
 
 func (c *Core) beginAttempt() {

@@ -37,7 +37,7 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 			Rules: start.Rules, Complaints: c.limitComplaints(parent, round, c.listComplaints(round)),
 			Time: c.chooseBlockTime(parent), LeaseRequests: parent.Leases.SelectRequests(c.config.Host.ListLeaseRequests()),
 		}
-		c.graph.SetEraEnd(parent, block)
+		c.graph.SetEraEnd(parent, block, !c.isVerdictPending(parent))
 		draft.Block = block.Seal()
 		draft.Header.Body.HasBlock, draft.Header.Body.Vote = true, block.ID
 	}

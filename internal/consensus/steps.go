@@ -71,8 +71,7 @@ func (c *Core) completeRound(proposal *dag.Unit) {
 		isLate := c.pacemaker.RecordExchange(c.now, rank)
 		// A hedge was a timeout only if the first leader has failed.
 		if c.hasHedged && rank != 0 {
-			c.config.Counters.LeaderTimeouts++
-			c.output.LeaderTimeoutCount++
+			c.countLeaderTimeout(1)
 		}
 		c.judgeTurns(proposal, rank, isLate)
 		c.head = proposal.Vote

@@ -9,10 +9,11 @@ import (
 
 // SetEraEnd sets the fields of header that describe the next era, or clears them if it is not the era's last block.
 // All its other fields are set, and parent has accepted its lease requests. The caller seals it afterwards.
-func (d *DAG) SetEraEnd(parent *Block, header *chain.Block) {
+// Before round EraRounds, the end is the proposer's choice where the requests allow it, and needs endsEarly.
+func (d *DAG) SetEraEnd(parent *Block, header *chain.Block, endsEarly bool) {
 	header.NextStandings, header.NextLeases, header.ActivatesNextRules = nil, nil, false
 	tally := parent.Leases.AddRequests(header.LeaseRequests)
-	if !tally.EndsEra(header.Round) {
+	if !tally.AllowsEraEnd(header.Round) || (!endsEarly && header.Round < d.Network.Parameters.EraRounds) {
 		return
 	}
 	var headers []*chain.Block
@@ -28,7 +29,7 @@ func (d *DAG) SetEraEnd(parent *Block, header *chain.Block) {
 // checkEraEnd checks the fields of header that SetEraEnd sets.
 func (d *DAG) checkEraEnd(parent *Block, header *chain.Block) error {
 	expected := *header
-	d.SetEraEnd(parent, &expected)
+	d.SetEraEnd(parent, &expected, header.IsLastOfEra())
 	if !slices.Equal(header.NextStandings, expected.NextStandings) || !slices.Equal(header.NextLeases, expected.NextLeases) {
 		return newRuleError("V0", "block of round %d has wrong standings or leases for the next era", header.Round)
 	}

@@ -111,9 +111,17 @@ func (t *Tally) AddRequests(requests []*chain.LeaseRequest) *Tally {
 // exceedsOneSixth reports whether so much weight waits for a lease that the era ends without any credit.
 func (t *Tally) exceedsOneSixth() bool { return 6*t.weight > t.network.Validators.TotalWeight }
 
-// EndsEra reports whether a block of round is the last of its era. The tally includes that block.
-func (t *Tally) EndsEra(round chain.Round) bool {
-	return round >= t.network.Parameters.EraRounds || (round >= MinEraRounds && (t.hasCredit || t.exceedsOneSixth()))
+// getFreeEndRound returns the first round in which any request can end the era, without a credit. It bounds both
+// the wait of a validator that restarts often, and the rate of the era changes that hostile requests can sustain.
+func (t *Tally) getFreeEndRound() chain.Round {
+	eraRounds := t.network.Parameters.EraRounds
+	return min(max(eraRounds/8*3, MinEraRounds), eraRounds)
+}
+
+// AllowsEraEnd reports whether a block of round may be the last of its era. The tally includes that block.
+func (t *Tally) AllowsEraEnd(round chain.Round) bool {
+	return round >= t.network.Parameters.EraRounds || (round >= t.getFreeEndRound() && !t.IsEmpty()) ||
+		(round >= MinEraRounds && (t.hasCredit || t.exceedsOneSixth()))
 }
 
 // ComputeNextLeases returns the leases of the next era. The tally includes last, the era's last block.
@@ -121,16 +129,17 @@ func (t *Tally) ComputeNextLeases(last *chain.Block) []chain.Lease {
 	if t.start.Rules < chain.RulesVersion2 {
 		return nil
 	}
-	spendsCredits := last.Round < t.network.Parameters.EraRounds && !t.exceedsOneSixth()
+	spendsCredits := last.Round < t.getFreeEndRound() && !t.exceedsOneSixth()
 	regainsCredit := last.Height/creditInterval > t.start.Commit.Height/creditInterval
 	leases := slices.Clone(t.start.Leases)
 	for index := range leases {
 		lease := &leases[index]
 		if request := t.FindRequest(chain.ValidatorIndex(index)); request != nil {
-			lease.FirstEra, lease.Home, lease.Token, lease.MaxRules = t.start.Era+1, request.Home, request.Token, request.MaxRules
-			if spendsCredits && lease.SpentCredits < chain.MaxLeaseCredits {
+			// A validator's first start is no restart.
+			if spendsCredits && !lease.IsWildcard() && lease.SpentCredits < chain.MaxLeaseCredits {
 				lease.SpentCredits++
 			}
+			lease.FirstEra, lease.Home, lease.Token, lease.MaxRules = t.start.Era+1, request.Home, request.Token, request.MaxRules
 		}
 		if regainsCredit && lease.SpentCredits > 0 {
 			lease.SpentCredits--

@@ -28,7 +28,7 @@ func listRequests(start *chain.EraStart, count int) (requests []*chain.LeaseRequ
 // runEra orders requests in the first block, and returns the start of the next era and the number of rounds.
 func runEra(network *chain.Network, start *chain.EraStart, requests []*chain.LeaseRequest) (*chain.EraStart, chain.Round) {
 	tally, round := NewTally(network, start).AddRequests(requests), chain.Round(1)
-	for !tally.EndsEra(round) {
+	for !tally.AllowsEraEnd(round) {
 		round++
 	}
 	last := &chain.Block{Round: round, Height: start.Commit.Height + chain.Height(round)}
@@ -83,14 +83,19 @@ func TestSelectionKeepsToTheBlockLimitAndTheRulesVersion(t *testing.T) {
 
 func TestCreditsLimitEarlyEraEndsOfUpToASixth(t *testing.T) {
 	network := newNetwork(300)
-	for requesterCount, expectedCount := range map[int]int{0: 0, 1: chain.MaxLeaseCredits + 2, 50: chain.MaxLeaseCredits + 2} {
+	for requesterCount, expectedCount := range map[int]int{0: 0, 1: chain.MaxLeaseCredits + 3, 50: chain.MaxLeaseCredits + 3} {
+		// The first request is free, and two credits return.
+		expectedRound := chain.Round(96)
+		if requesterCount == 0 {
+			expectedRound = network.Parameters.EraRounds
+		}
 		start, earlyCount := network.GetEraStart(nil), 0
 		for start.Commit.Height < 5*creditInterval/2 {
 			var round chain.Round
 			if start, round = runEra(network, start, listRequests(start, requesterCount)); round == MinEraRounds {
 				earlyCount++
-			} else if round != network.Parameters.EraRounds {
-				t.Fatalf("era %d ended in round %d", start.Era-1, round)
+			} else if round != expectedRound {
+				t.Fatalf("era %d ended in round %d, expected %d", start.Era-1, round, expectedRound)
 			}
 		}
 		if earlyCount != expectedCount {

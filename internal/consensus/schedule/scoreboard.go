@@ -114,8 +114,13 @@ func (b *Scoreboard) judgeNextRound() {
 	if reporterCount < minReporterCount {
 		return
 	}
+	requiredCount := (reporterCount + 1) / 2
+	// Eras of rules version 2 can be short, so many verdicts have few reporters.
+	if b.schedule.start.Rules >= chain.RulesVersion2 {
+		requiredCount = max(requiredCount, minReporterCount)
+	}
 	for rank, leader := range b.schedule.GetLeaders(round) {
-		hasBlock, isPoor := judged != nil && judged.Proposer == leader, 2*complaintCounts[rank] >= reporterCount
+		hasBlock, isPoor := judged != nil && judged.Proposer == leader, complaintCounts[rank] >= requiredCount
 		switch {
 		case isPoor && hasBlock && b.complainsOf(judged, previous):
 			b.addStrikes(leader, successorStrikes)

@@ -149,3 +149,25 @@ func TestEarlyEraEndsDoNotShortenASuspension(t *testing.T) {
 		t.Errorf("suspension ended at height %d, expected %d", start.Commit.Height, expected)
 	}
 }
+
+func TestVerdictAtTheEndOfAnEraNeedsFourComplaints(t *testing.T) {
+	const missedRound, lastRound = 10, 16
+	scored := newScoredChain(30)
+	schedule := New(scored.network, scored.start)
+	for complaintCount, expected := range map[chain.Round]bool{3: false, 4: true} {
+		var blocks []*chain.Block
+		for round := chain.Round(1); round <= lastRound; round++ {
+			block := &chain.Block{Height: chain.Height(round), Round: round, Proposer: schedule.GetLeaders(round)[0]}
+			if round == missedRound {
+				block.Proposer = schedule.GetLeaders(round)[1]
+			} else if round > missedRound && round <= missedRound+complaintCount {
+				block.Complaints = []chain.Complaint{chain.NewComplaint(round-missedRound, 0)}
+			}
+			blocks = append(blocks, block)
+		}
+		standing := schedule.ComputeNextStandings(blocks)[schedule.GetLeaders(missedRound)[0]]
+		if isSuspended := standing.Suspension > 0; isSuspended != expected {
+			t.Errorf("%d complaints in 6 blocks give suspended=%t, expected %t", complaintCount, isSuspended, expected)
+		}
+	}
+}
