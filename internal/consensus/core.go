@@ -30,6 +30,8 @@ type Host interface {
 	HasPending() bool
 	// IsConnected reports whether a message to validator can be delivered now.
 	IsConnected(validator chain.ValidatorIndex) bool
+	// GetRoundTrip returns the median round-trip time to the validators, without queueing, or 0 if it is unknown.
+	GetRoundTrip() time.Duration
 	// GetWallTime returns the local clock, which may be wrong and may move back.
 	GetWallTime() chain.Timestamp
 	// ListLeaseRequests returns the pending requests, whose signatures are checked, oldest first.

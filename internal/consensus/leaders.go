@@ -41,6 +41,9 @@ func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
 		case c.graph.IsFaulty(leader):
 		case c.scoreboard.IsDemoted(leader, round):
 			skipped = append(skipped, leader)
+		// Only one leader yields, so hostile leaders that omit units at most double their share of the turns.
+		case len(preferred) == 1 && lateCount == 0 && c.isSteadier(leader, preferred[0], bundles):
+			preferred = slices.Insert(preferred, 0, leader)
 		case c.isTimely(leader, bundles):
 			preferred = append(preferred, leader)
 		case c.isAbsent(leader, bundles) || isAwaitingLease(leader, bundles):
@@ -52,14 +55,13 @@ func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
 			lateCount++
 		}
 	}
-	// Only two candidates compete, so hostile leaders that omit units at most double their share of the turns.
-	if len(preferred) >= 2 {
-		missCount := c.countMissedBundles(preferred[0], bundles)
-		if missCount >= minUnsteadyMissCount && c.countMissedBundles(preferred[1], bundles) < missCount {
-			preferred[0], preferred[1] = preferred[1], preferred[0]
-		}
-	}
 	return append(preferred, skipped...)
+}
+
+// isSteadier reports whether first has missed at least minUnsteadyMissCount of bundles, and second fewer than first.
+func (c *Core) isSteadier(second, first chain.ValidatorIndex, bundles []*dag.Unit) bool {
+	missCount := c.countMissedBundles(first, bundles)
+	return missCount >= minUnsteadyMissCount && c.countMissedBundles(second, bundles) < missCount
 }
 
 // countMissedBundles returns the number of bundles in which validator is not on time.

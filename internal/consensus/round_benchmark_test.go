@@ -32,7 +32,9 @@ const (
 // benchmarkHost has pending entries and every connection.
 type benchmarkHost struct{}
 
-func (benchmarkHost) GetWallTime() chain.Timestamp             { return 0 }
+func (benchmarkHost) GetWallTime() chain.Timestamp { return 0 }
+func (benchmarkHost) GetRoundTrip() time.Duration  { return 0 }
+
 func (benchmarkHost) ListLeaseRequests() []*chain.LeaseRequest { return nil }
 func (benchmarkHost) HasPending() bool                         { return true }
 func (benchmarkHost) IsConnected(chain.ValidatorIndex) bool    { return true }

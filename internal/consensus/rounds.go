@@ -146,7 +146,7 @@ func (c *Core) enterRound(round chain.Round) {
 	}
 	c.pacemaker.EnterRound(c.now, pacemaker.RoundStart{
 		Round: round, LeaderCount: len(c.leaders), OwnRank: ownRank, AbsentCount: c.countAbsentIfSoleQuorum(),
-		IsIdle: c.hasNothingToOrder(),
+		IsIdle: c.hasNothingToOrder(), RoundTrip: c.config.Host.GetRoundTrip(),
 	})
 	c.releaseDeferred()
 	c.pending.RemoveMatching(

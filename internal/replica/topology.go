@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -24,6 +25,8 @@ type topologyState struct {
 	// topology has no entry for this node while its peers are all near.
 	topology            broadcast.Topology
 	nextMeasurementTime time.Duration
+	// medianRoundTrip covers the peers with a measurement.
+	medianRoundTrip time.Duration
 	// nextAnnouncementTimes is indexed by validator.
 	nextAnnouncementTimes []time.Duration
 }
@@ -41,17 +44,23 @@ func (r *Replica) measureDistances() {
 	}
 	r.distances.nextMeasurementTime = r.now + distanceMeasurementInterval
 	distances := make(broadcast.Distances, r.validators.Len())
+	var roundTrips []time.Duration
 	for index := range distances {
 		distances[index] = broadcast.UnknownDistance
 		if roundTrip, isKnown := r.config.Connections.MeasureRoundTrip(transport.PeerID(index)); isKnown {
-			distances[index] = broadcast.ToDistance(roundTrip)
+			distances[index], roundTrips = broadcast.ToDistance(roundTrip), append(roundTrips, roundTrip)
 		}
+	}
+	if slices.Sort(roundTrips); len(roundTrips) != 0 {
+		r.distances.medianRoundTrip = roundTrips[len(roundTrips)/2]
 	}
 	if distances.IsLocal() {
 		distances = nil
 	}
 	r.distances.topology[r.self] = distances
 }
+
+func (h host) GetRoundTrip() time.Duration { return h.distances.medianRoundTrip }
 
 // announceDistances precedes a unit for collector, so that both travel in one packet.
 func (r *Replica) announceDistances(collector chain.ValidatorIndex) {

@@ -123,6 +123,8 @@ type RoundStart struct {
 	IsIdle bool
 	// AbsentCount is the number of inactive validators if this validator is a quorum alone, and else 0.
 	AbsentCount int
+	// RoundTrip is the usual round-trip time to another validator.
+	RoundTrip time.Duration
 }
 
 // Pacemaker is the round state of one validator in one era.

@@ -85,11 +85,11 @@ func (p *Pacemaker) getSkipTime(progress *Progress) time.Duration {
 	return NoDeadline
 }
 
-// getHedgeDelay returns the wait for the first leader, at most the timeout. It is above nearly all recent rounds.
+// getHedgeDelay returns the wait for the first leader. It exceeds nearly all recent rounds, and leaves a
+// round trip for fetching the previous proposal, which a hostile leader can withhold from its successor.
 func (p *Pacemaker) getHedgeDelay() time.Duration {
-	timeout := p.GetTimeout()
-	delay := max(timeout*hedgePercent/timeoutPercent, p.config.Estimator.GetUpperEstimate()*upperHedgePercent/100)
-	return min(delay, timeout)
+	usualDelay := p.GetTimeout()*hedgePercent/timeoutPercent + p.start.RoundTrip
+	return max(usualDelay, p.config.Estimator.GetUpperEstimate()*upperHedgePercent/100)
 }
 
 // getHedgeTime applies only while rounds certify blocks. Otherwise the first leader is unlikely to be the cause.

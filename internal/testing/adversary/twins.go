@@ -146,6 +146,8 @@ type twinHost struct{ transport transport.Transport }
 
 func (twinHost) GetWallTime() chain.Timestamp { return 0 }
 
+func (twinHost) GetRoundTrip() time.Duration { return 0 }
+
 func (twinHost) ListLeaseRequests() []*chain.LeaseRequest { return nil }
 
 func (twinHost) HasPending() bool { return true }

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/leases"
+	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
+)
+
+// failedRound is a round of era 1 in which the delay estimate has settled.
+const failedRound = 40
+
+// newFailedTurnScenario returns 15 validators with the shipped timing, and their schedule in era.
+func newFailedTurnScenario(era chain.Era) (*Scenario, func(*run, chain.Round) []chain.ValidatorIndex) {
+	return NewLatencyScenario("steady", 1, 15, time.Second), func(r *run, round chain.Round) []chain.ValidatorIndex {
+		start := r.network.GetEraStart(nil)
+		start.Era = era
+		return schedule.New(r.network, start).GetLeaders(round)
+	}
+}
+
+func TestBackupOfASilentLeaderProposesBeforeTheTimeout(t *testing.T) {
+	t.Parallel()
+	scenario, getLeaders := newFailedTurnScenario(1)
+	var startTime, endTime time.Duration
+	scenario.script = func(r *run) {
+		leaders := getLeaders(r, failedRound)
+		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			proposal := r.decodeProposal(message)
+			if proposal == nil || proposal.GetUnit().Header.Body.Era != 1 {
+				return false
+			}
+			switch round := proposal.GetLeaderRound(); {
+			case round == failedRound-1 && startTime == 0:
+				startTime = r.now
+			case round == failedRound && sender == r.nodes[leaders[0]]:
+				return true
+			case round == failedRound && sender == r.nodes[leaders[1]] && endTime == 0:
+				endTime = r.now
+			}
+			return false
+		}
+	}
+	if result := measureChecked(t, scenario, time.Second); startTime == 0 || endTime == 0 || result.LeaderTimeoutCount == 0 {
+		t.Fatalf("proposals at %s and %s and %d timeouts, expected a backup's proposal that counts as a timeout",
+			startTime, endTime, result.LeaderTimeoutCount)
+	}
+	if duration := endTime - startTime; duration >= scenario.Timing.MinTimeout {
+		t.Errorf("the backup proposed after %s, expected under %s", duration, scenario.Timing.MinTimeout)
+	}
+}
+
+func TestOversizedProposalEndsItsTurnAtOnce(t *testing.T) {
+	t.Parallel()
+	scenario, _ := newFailedTurnScenario(0)
+	scenario.Nodes[3].NewBehavior = func(Environment) Behavior { return oversizedProposer{} }
+	var status replica.Status
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		r.runWhen(func() bool {
+			if !subject.isRunning() {
+				return false
+			}
+			unit := subject.getDAG().GetLatest(3)
+			return unit != nil && unit.Body.HasBlock
+		}, func() { r.runAt(r.now+5*time.Millisecond, func() { status = subject.getStatus() }) })
+	}
+	if measureChecked(t, scenario, time.Second); status.Attempt != 1 || status.Counters.LeaderTimeouts != 0 {
+		t.Errorf("attempt %d after %d timeouts, expected attempt 1 without a timeout", status.Attempt, status.Counters.LeaderTimeouts)
+	}
+}
+
+func TestEarlyEraEndWaitsForTheVerdictOnAMissedTurn(t *testing.T) {
+	t.Parallel()
+	scenario, getLeaders := newFailedTurnScenario(0)
+	var silent chain.ValidatorIndex
+	var start *chain.EraStart
+	scenario.script = func(r *run) {
+		silent = getLeaders(r, leases.MinEraRounds)[0]
+		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			return start == nil && sender == r.nodes[silent] && r.getProposalRound(message) == leases.MinEraRounds
+		}
+		r.runWhen(func() bool { return r.nodes[0].getStatus().Era == 1 }, func() { start = r.nodes[0].getDAG().Start })
+	}
+	measureChecked(t, scenario, time.Second)
+	if round := start.Block.Round; round > 2*leases.MinEraRounds || start.Standings[silent].Suspension == 0 {
+		t.Errorf("era 0 ended in round %d with standing %+v, expected an early end and a suspension", round, start.Standings[silent])
+	}
+}
+
+func TestLeaderThatMissedTwoBundlesYieldsToItsBackup(t *testing.T) {
+	t.Parallel()
+	for missCount, expectedRank := range map[chain.Round]int{1: 0, 2: 1} {
+		scenario, getLeaders := newFailedTurnScenario(1)
+		rank := -1
+		scenario.script = func(r *run) {
+			leaders := getLeaders(r, failedRound)
+			r.dropsMessage = func(sender, _ *node, message []byte) bool {
+				if sender.replica.GetCore() == nil || sender.getDAG().Start.Era != 1 {
+					return false
+				}
+				if rank < 0 && r.getProposalRound(message) == failedRound {
+					rank = slices.Index(leaders, chain.ValidatorIndex(sender.id))
+				}
+				round := sender.replica.GetCore().GetRound()
+				return sender == r.nodes[leaders[0]] && message[0] == wire.KindUnits && round <= failedRound-3 && round > failedRound-3-missCount
+			}
+		}
+		if result := measureChecked(t, scenario, time.Second); rank != expectedRank || result.LeaderTimeoutCount != 0 {
+			t.Errorf("after %d missed bundles rank %d led with %d timeouts, expected rank %d and none",
+				missCount, rank, result.LeaderTimeoutCount, expectedRank)
+		}
+	}
+}
