@@ -58,6 +58,8 @@ type Config struct {
 	HasSparseLinks func() bool
 	// WasInactive marks the validators that were absent when the last era ended. It may be nil.
 	WasInactive []bool
+	// WasUnsteady is the result of ListUnsteady at the end of the last era. It may be nil.
+	WasUnsteady []bool
 
 	Random    *rand.Rand
 	Estimator *pacemaker.DelayEstimator

@@ -59,9 +59,28 @@ func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
 }
 
 // isSteadier reports whether first has missed at least minUnsteadyMissCount of bundles, and second fewer than first.
+// While the era has too few bundles, the last ones of the previous era count too.
 func (c *Core) isSteadier(second, first chain.ValidatorIndex, bundles []*dag.Unit) bool {
-	missCount := c.countMissedBundles(first, bundles)
-	return missCount >= minUnsteadyMissCount && c.countMissedBundles(second, bundles) < missCount
+	isEraStart := !slices.ContainsFunc(bundles, func(top *dag.Unit) bool { return top.Body.Round >= timelyRounds })
+	countMisses := func(validator chain.ValidatorIndex) int {
+		count := c.countMissedBundles(validator, bundles)
+		if isEraStart && c.config.WasUnsteady != nil && c.config.WasUnsteady[validator] {
+			count += minUnsteadyMissCount
+		}
+		return count
+	}
+	missCount := countMisses(first)
+	return missCount >= minUnsteadyMissCount && countMisses(second) < missCount
+}
+
+// ListUnsteady marks the validators that missed minUnsteadyMissCount of the bundles around the last block of a finished era.
+func (c *Core) ListUnsteady() []bool {
+	bundles := c.listRecentBundles(c.executed.Header.Round + 1)
+	isUnsteady := make([]bool, c.validators.Len())
+	for index := range isUnsteady {
+		isUnsteady[index] = c.countMissedBundles(chain.ValidatorIndex(index), bundles) >= minUnsteadyMissCount
+	}
+	return isUnsteady
 }
 
 // countMissedBundles returns the number of bundles in which validator is not on time.

@@ -188,8 +188,10 @@ func (g *roundGenerator) buildProposal(confirmation *dag.Unit) (chain.ValidatorI
 		g.peerIndexes[a], g.peerIndexes[b] = g.peerIndexes[b], g.peerIndexes[a]
 	})
 	g.addConfirmations(leader, round)
-	// A validator that is late in this bundle could lose that turn.
-	g.addConfirmations(g.getLeader(round+rankingLag), round)
+	// A validator that is late in this bundle could lose one of those turns.
+	for offset := range chain.Round(timelyRounds) {
+		g.addConfirmations(g.getLeader(round+rankingLag+offset), round)
+	}
 	g.addConfirmations(confirmation.Creator, round)
 	// A late unit reaches the leader with its creator's next one, so the units of two rounds are interleaved.
 	for _, index := range g.config.Random.Perm(len(g.peerIndexes)) {

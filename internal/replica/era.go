@@ -104,7 +104,7 @@ func (r *Replica) createCore(previous *consensus.Core) {
 		Random: r.random, Estimator: r.estimator, Peers: r.peers, Counters: &r.counters.Counters,
 	}
 	if previous != nil {
-		config.WasInactive = previous.ListInactive()
+		config.WasInactive, config.WasUnsteady = previous.ListInactive(), previous.ListUnsteady()
 	}
 	config.Signer = r.getSigner()
 	r.core = consensus.New(config)

@@ -57,9 +57,9 @@ func TestBackupOfASilentLeaderProposesBeforeTheTimeout(t *testing.T) {
 
 func TestOversizedProposalEndsItsTurnAtOnce(t *testing.T) {
 	t.Parallel()
-	scenario, _ := newFailedTurnScenario(0)
+	scenario := newLongEraScenario(4)
 	scenario.Nodes[3].NewBehavior = func(Environment) Behavior { return oversizedProposer{} }
-	var status replica.Status
+	var before, after replica.Status
 	scenario.script = func(r *run) {
 		subject := r.nodes[0]
 		r.runWhen(func() bool {
@@ -67,11 +67,16 @@ func TestOversizedProposalEndsItsTurnAtOnce(t *testing.T) {
 				return false
 			}
 			unit := subject.getDAG().GetLatest(3)
-			return unit != nil && unit.Body.HasBlock
-		}, func() { r.runAt(r.now+5*time.Millisecond, func() { status = subject.getStatus() }) })
+			if unit == nil || !unit.Body.HasBlock {
+				before = subject.getStatus()
+				return false
+			}
+			return true
+		}, func() { r.runAt(r.now+5*time.Millisecond, func() { after = subject.getStatus() }) })
 	}
-	if measureChecked(t, scenario, time.Second); status.Attempt != 1 || status.Counters.LeaderTimeouts != 0 {
-		t.Errorf("attempt %d after %d timeouts, expected attempt 1 without a timeout", status.Attempt, status.Counters.LeaderTimeouts)
+	runChecked(t, scenario)
+	if count := after.Counters.LeaderTimeouts - before.Counters.LeaderTimeouts; before.Attempt != 0 || after.Attempt != 1 || count != 0 {
+		t.Errorf("attempts %d and %d with %d timeouts between, expected 0 and 1 with none", before.Attempt, after.Attempt, count)
 	}
 }
 

@@ -29,11 +29,12 @@ func TestSlowLeadersNeitherSetThePaceNorGetHonestOnesDemoted(t *testing.T) {
 	t.Parallel()
 	const duration = 30 * time.Second
 	for behaviors, expectedDemotionCount := range map[string]int{
-		strings.Join(slowLeaderBehaviors, ","):                     0,
-		"stealthy_leader,erratic_confirmations":                    0,
-		"deadline_leader,erratic_confirmations,bare_quorum_leader": 2,
-		"splitting_leader":                                         2,
-		"bad_leader,withhold_relay":                                2,
+		strings.Join(slowLeaderBehaviors, ","):  0,
+		"stealthy_leader,erratic_confirmations": 0,
+		// One of these two misses too many bundles to get any turn.
+		"deadline_leader,erratic_confirmations,bare_quorum_leader": 1,
+		"splitting_leader":          2,
+		"bad_leader,withhold_relay": 2,
 	} {
 		t.Run(behaviors, func(t *testing.T) {
 			t.Parallel()
