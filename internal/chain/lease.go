@@ -11,7 +11,7 @@ const (
 	// MaxBlockLeaseRequests limits the lease requests in one block.
 	MaxBlockLeaseRequests = 64
 	// MaxLeaseCredits is the number of eras that one validator's requests can end early in succession.
-	MaxLeaseCredits = 3
+	MaxLeaseCredits = 12
 	// MinLeaseRequestSize is the smallest size of an encoded LeaseRequest.
 	MinLeaseRequestSize = 2 + 1 + len(HomeID{}) + len(LeaseToken{}) + 1 + len(Signature{})
 )

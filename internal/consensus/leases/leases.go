@@ -5,6 +5,7 @@ package leases
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -14,6 +15,9 @@ import (
 const (
 	// MinEraRounds is the first round whose block can end an era early.
 	MinEraRounds chain.Round = 16
+	// fastCreditCount is the number of a validator's credits that apply from MinEraRounds on. The others
+	// apply from three-eighths of the era on, so hostile validators cannot turn them into a burst of era changes.
+	fastCreditCount = 3
 	// creditInterval is the number of blocks after which each validator regains one credit.
 	creditInterval chain.Height = 1 << 16
 )
@@ -32,13 +36,13 @@ type Tally struct {
 	// ordered is indexed by validator. It is nil while there are none.
 	ordered []*chain.LeaseRequest
 	weight  chain.Weight
-	// hasCredit is set if the validator of an ordered request has a credit.
-	hasCredit bool
+	// endRound is the lowest getEndRound of the ordered requests.
+	endRound chain.Round
 }
 
 // NewTally returns the tally of the era that begins at start, before its first block.
 func NewTally(network *chain.Network, start *chain.EraStart) *Tally {
-	return &Tally{network: network, start: start}
+	return &Tally{network: network, start: start, endRound: math.MaxUint32}
 }
 
 // IsEmpty reports whether no request is ordered.
@@ -103,7 +107,7 @@ func (t *Tally) AddRequests(requests []*chain.LeaseRequest) *Tally {
 	for _, request := range requests {
 		next.ordered[request.Validator] = request
 		next.weight += t.network.Validators.Weights[request.Validator]
-		next.hasCredit = next.hasCredit || t.start.Leases[request.Validator].SpentCredits < chain.MaxLeaseCredits
+		next.endRound = min(next.endRound, t.getEndRound(&t.start.Leases[request.Validator]))
 	}
 	return &next
 }
@@ -111,17 +115,21 @@ func (t *Tally) AddRequests(requests []*chain.LeaseRequest) *Tally {
 // exceedsOneSixth reports whether so much weight waits for a lease that the era ends without any credit.
 func (t *Tally) exceedsOneSixth() bool { return 6*t.weight > t.network.Validators.TotalWeight }
 
-// getFreeEndRound returns the first round in which any request can end the era, without a credit. It bounds both
-// the wait of a validator that restarts often, and the rate of the era changes that hostile requests can sustain.
-func (t *Tally) getFreeEndRound() chain.Round {
+// getEndRound returns the first round in which a request that replaces lease can end the era.
+func (t *Tally) getEndRound(lease *chain.Lease) chain.Round {
 	eraRounds := t.network.Parameters.EraRounds
-	return min(max(eraRounds/8*3, MinEraRounds), eraRounds)
+	switch {
+	case lease.SpentCredits < fastCreditCount:
+		return min(MinEraRounds, eraRounds)
+	case lease.SpentCredits < chain.MaxLeaseCredits:
+		return min(max(eraRounds/8*3, MinEraRounds), eraRounds)
+	}
+	return eraRounds
 }
 
 // AllowsEraEnd reports whether a block of round may be the last of its era. The tally includes that block.
 func (t *Tally) AllowsEraEnd(round chain.Round) bool {
-	return round >= t.network.Parameters.EraRounds || (round >= t.getFreeEndRound() && !t.IsEmpty()) ||
-		(round >= MinEraRounds && (t.hasCredit || t.exceedsOneSixth()))
+	return round >= t.endRound || (round >= MinEraRounds && t.exceedsOneSixth()) || round >= t.network.Parameters.EraRounds
 }
 
 // ComputeNextLeases returns the leases of the next era. The tally includes last, the era's last block.
@@ -129,7 +137,7 @@ func (t *Tally) ComputeNextLeases(last *chain.Block) []chain.Lease {
 	if t.start.Rules < chain.RulesVersion2 {
 		return nil
 	}
-	spendsCredits := last.Round < t.getFreeEndRound() && !t.exceedsOneSixth()
+	spendsCredits := last.Round < t.network.Parameters.EraRounds && !t.exceedsOneSixth()
 	regainsCredit := last.Height/creditInterval > t.start.Commit.Height/creditInterval
 	leases := slices.Clone(t.start.Leases)
 	for index := range leases {

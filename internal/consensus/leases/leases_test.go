@@ -83,23 +83,21 @@ func TestSelectionKeepsToTheBlockLimitAndTheRulesVersion(t *testing.T) {
 
 func TestCreditsLimitEarlyEraEndsOfUpToASixth(t *testing.T) {
 	network := newNetwork(300)
-	for requesterCount, expectedCount := range map[int]int{0: 0, 1: chain.MaxLeaseCredits + 3, 50: chain.MaxLeaseCredits + 3} {
-		// The first request is free, and two credits return.
-		expectedRound := chain.Round(96)
-		if requesterCount == 0 {
-			expectedRound = network.Parameters.EraRounds
-		}
-		start, earlyCount := network.GetEraStart(nil), 0
+	// The first request spends no credit, and two credits return.
+	const fastCount, slowCount = fastCreditCount + 1, chain.MaxLeaseCredits - fastCreditCount + 2
+	for requesterCount, expected := range map[int][2]int{0: {}, 1: {fastCount, slowCount}, 50: {fastCount, slowCount}} {
+		start, counts := network.GetEraStart(nil), [2]int{}
 		for start.Commit.Height < 5*creditInterval/2 {
 			var round chain.Round
-			if start, round = runEra(network, start, listRequests(start, requesterCount)); round == MinEraRounds {
-				earlyCount++
-			} else if round != expectedRound {
-				t.Fatalf("era %d ended in round %d, expected %d", start.Era-1, round, expectedRound)
+			start, round = runEra(network, start, listRequests(start, requesterCount))
+			if index := slices.Index([]chain.Round{MinEraRounds, 96}, round); index >= 0 {
+				counts[index]++
+			} else if round != network.Parameters.EraRounds {
+				t.Fatalf("era %d ended in round %d", start.Era-1, round)
 			}
 		}
-		if earlyCount != expectedCount {
-			t.Errorf("%d requesters ended %d eras early, expected %d", requesterCount, earlyCount, expectedCount)
+		if counts != expected {
+			t.Errorf("%d requesters ended %v eras in rounds 16 and 96, expected %v", requesterCount, counts, expected)
 		}
 	}
 }
