@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -62,6 +63,29 @@ func (c *Client) GetAccount(ctx context.Context, address Address) (Account, erro
 		}, err
 	}
 	return exportAccount(c.network, address, &latest.state.Account), err
+}
+
+// HasAccount returns the Exists of GetAccount. An account is never closed, so one node's proof of any
+// state shows that it exists. Calls are spread over the nodes, and only an absence takes a fresh read.
+func (c *Client) HasAccount(ctx context.Context, address Address) (bool, error) {
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), hedgeDelay: c.stragglerTimeout}
+	exists, _ := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (bool, error) { // GetAccount repeats a failure.
+		response, err := target.getService().GetAccount(ctx, connect.NewRequest(&bulrushv1.GetAccountRequest{Address: address.String(), WithProof: !c.skipProofs}))
+		if err != nil {
+			return false, err
+		}
+		if c.skipProofs || !response.Msg.GetExists() {
+			return response.Msg.GetExists(), nil
+		}
+		report := latestReport{GetAccountResponse: response.Msg, source: target}
+		err = c.proveReport(ctx, latestQuery{address: address, withProof: true}, &report)
+		return exportAccount(c.network, address, &report.state.Account).Exists, err
+	})
+	if exists {
+		return true, nil
+	}
+	account, err := c.GetAccount(ctx, address)
+	return account.Exists, err
 }
 
 func (c *Client) findLatestState(ctx context.Context, address Address) (latestReport, error) {

@@ -12,6 +12,7 @@ var allowedImports = map[string][]string{
 	"types":         {},
 	"proto":         {},
 	"architecture":  {},
+	"traffic":       {},
 	"chain":         {},
 	"chain/genesis": {"chain", "crypto", "payments/transfer", "storage/fileio"},
 	"crypto":        {"chain", "storage/fileio"},
@@ -31,7 +32,7 @@ var allowedImports = map[string][]string{
 		"proto", "chain", "crypto", "storage/fileio", "payments/proof", "payments/transfer", "rpc/api", "rpc/convert",
 	},
 	"cli": {
-		"client", "chain", "crypto", "storage/fileio", "payments/proof", "rpc/api", "node/config", "node/home",
+		"client", "chain", "crypto", "storage/fileio", "payments/proof", "rpc/api", "node/config", "node/home", "traffic",
 	},
 }
 

@@ -27,7 +27,7 @@ const defaultQueryTimeout = 10 * time.Second
 func NewClientCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newTransferCommand(), newPayCommand(), newResolveCommand(), newAddressCommand(), newAccountCommand(), newLookupCommand(), newHistoryCommand(), newBlocksCommand(), newProofCommand(),
-		newVerifyCommand(), newFaucetCommand(), newStatusCommand(), newPeersCommand(), newEvidenceCommand(),
+		newVerifyCommand(), newFaucetCommand(), newStatusCommand(), newPeersCommand(), newEvidenceCommand(), newLoadCommand(),
 	}
 }
 
@@ -161,6 +161,16 @@ func (i *invocation) runWithClient(action func(context.Context, *client.Client, 
 		defer connected.Close()
 		return action(ctx, connected, config.Network)
 	})
+}
+
+// newTrustingClient returns a client that checks no proofs, for reads whose false result costs at most a fee.
+func (i *invocation) newTrustingClient(network *client.Network) (*client.Client, error) {
+	config, err := i.buildConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.Network, config.SkipProofs = network, true
+	return client.New(config)
 }
 
 // printOutput writes value as one line of JSON, or else the formatted text.

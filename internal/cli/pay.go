@@ -83,9 +83,14 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 	if err := p.resolveResultsPath(); err != nil {
 		return fmt.Errorf("--out: %w", err)
 	}
+	trusting, err := p.newTrustingClient(network)
+	if err != nil {
+		return err
+	}
+	defer trusting.Close()
 	bar := newProgressBar(p.command.ErrOrStderr(), len(rows))
 	job, err := bulkpay.OpenJob(bulkpay.Config{
-		Client: connected, Network: network, Key: key, Rows: rows, JournalPath: p.resultsPath + journalSuffix,
+		Client: connected, TrustingClient: trusting, Network: network, Key: key, Rows: rows, JournalPath: p.resultsPath + journalSuffix,
 		Threshold: p.getThreshold(), Timeout: p.timeout, ReportProgress: bar.drawProgress,
 	})
 	if err != nil {

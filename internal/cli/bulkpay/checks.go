@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +14,7 @@ import (
 )
 
 const (
-	maxConcurrentQueries = 256
+	maxConcurrentQueries = 64
 	retryDelay           = 250 * time.Millisecond
 )
 
@@ -38,14 +40,6 @@ func retryQuery[T any](ctx context.Context, j *Job, query func(context.Context) 
 	}
 }
 
-func (j *Job) getAccount(ctx context.Context, address client.Address) (client.Account, error) {
-	account, err := retryQuery(ctx, j, func(ctx context.Context) (client.Account, error) { return j.Client.GetAccount(ctx, address) })
-	if err != nil {
-		return account, fmt.Errorf("read the account %s: %w", j.Network.FormatAddress(address), err)
-	}
-	return account, nil
-}
-
 // checkFunds requires that no transfer of the job is pending, so that the balance reflects each final row.
 func (j *Job) checkFunds(account client.Account, indexes []int) error {
 	var totalAmount uint64
@@ -64,49 +58,73 @@ func (j *Job) needsAccount(row *Row) bool {
 	return row.isHex || row.Amount < j.Network.Parameters.MinimumBalance
 }
 
-// findAccounts reports for the recipient of each row that needs an account whether it has one.
-func (j *Job) findAccounts(ctx context.Context, indexes []int) (map[client.Address]*bool, error) {
-	hasAccount := map[client.Address]*bool{}
+// accountQuery asks whether an address has an account. An address without a checksum needs a proof.
+type accountQuery struct {
+	address    client.Address
+	needsProof bool
+}
+
+// findMissingAccounts queries the recipients that need an account, in order, until maxErrorCount lack one that no row creates.
+func (j *Job) findMissingAccounts(ctx context.Context, indexes []int, isCreated map[client.Address]bool) (map[client.Address]bool, error) {
+	var mutex sync.Mutex
+	var errorCount atomic.Int64
+	isMissing, isQueried := map[client.Address]bool{}, map[accountQuery]bool{}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentQueries)
 	for _, index := range indexes {
-		if row := &j.Rows[index]; j.needsAccount(row) && hasAccount[row.Recipient] == nil && groupContext.Err() == nil {
-			exists := new(bool)
-			hasAccount[row.Recipient] = exists
-			group.Go(func() error {
-				account, err := j.getAccount(groupContext, row.Recipient)
-				*exists = account.Exists
-				return err
-			})
+		row := &j.Rows[index]
+		query, reader := accountQuery{row.Recipient, row.isHex}, j.TrustingClient
+		if !j.needsAccount(row) || isQueried[query] || groupContext.Err() != nil || errorCount.Load() >= maxErrorCount {
+			continue
 		}
+		if isQueried[query] = true; query.needsProof {
+			reader = j.Client
+		}
+		group.Go(func() error {
+			exists, err := retryQuery(groupContext, j, func(ctx context.Context) (bool, error) { return reader.HasAccount(ctx, query.address) })
+			if err != nil {
+				return fmt.Errorf("look up the recipient of line %d: %w", row.Line, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if !exists {
+				isMissing[query.address] = true
+			}
+			if !exists && !isCreated[query.address] {
+				errorCount.Add(1)
+			}
+			return nil
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return hasAccount, context.Cause(ctx)
+	return isMissing, context.Cause(ctx)
 }
 
 // checkRows checks the rows at indexes against the chain's state, and returns those that can be sent now.
 // A row that needs the account which another row creates waits for the next pass, because transfers have no order.
 func (j *Job) checkRows(ctx context.Context, indexes []int) (readyIndexes []int, _ error) {
-	sender, err := j.getAccount(ctx, j.Key.GetPublicKey())
+	sender, err := retryQuery(ctx, j, func(ctx context.Context) (client.Account, error) {
+		return j.Client.GetAccount(ctx, j.Key.GetPublicKey())
+	})
 	if err != nil {
-		return nil, err
-	}
-	hasAccount, err := j.findAccounts(ctx, indexes)
-	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("read the sender's balance: %w", err)
 	}
 	isCreated := map[client.Address]bool{}
 	for _, index := range indexes {
-		if row := &j.Rows[index]; !j.needsAccount(row) && hasAccount[row.Recipient] != nil {
+		if row := &j.Rows[index]; !j.needsAccount(row) {
 			isCreated[row.Recipient] = true
 		}
+	}
+	isMissing, err := j.findMissingAccounts(ctx, indexes, isCreated)
+	if err != nil {
+		return nil, err
 	}
 	var problems rowErrors
 	for _, index := range indexes {
 		row := &j.Rows[index]
-		if !j.needsAccount(row) || *hasAccount[row.Recipient] {
+		if !j.needsAccount(row) || !isMissing[row.Recipient] {
 			readyIndexes = append(readyIndexes, index)
 		} else if !isCreated[row.Recipient] && !problems.addError(j.describeMissingAccount(row)) {
 			break

@@ -25,12 +25,14 @@ const (
 
 // Config describes a Job. Every field is required.
 type Config struct {
-	Client      *client.Client
-	Network     *client.Network
-	Key         *client.Key
-	Rows        []Row
-	JournalPath string
-	Threshold   client.Percent
+	Client *client.Client
+	// TrustingClient has SkipProofs. It looks up the recipients of amounts below the minimum balance, where a false response costs one fee.
+	TrustingClient *client.Client
+	Network        *client.Network
+	Key            *client.Key
+	Rows           []Row
+	JournalPath    string
+	Threshold      client.Percent
 	// Timeout limits each query, and the wait for the result of each transfer.
 	Timeout time.Duration
 	// ReportProgress receives the number of final rows after each batch. Calls are not concurrent.

@@ -9,6 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/report"
+	"github.com/bulrush-network/bulrush/internal/traffic"
 )
 
 const (
@@ -133,7 +134,7 @@ func (m *measurements) measurePeriod(from, to time.Duration) (load report.Load) 
 			latencies = append(latencies, report.Infinite)
 		}
 	}
-	load.Latency, load.RefusalLatency = report.ComputeDistribution(latencies), report.ComputeDistribution(refusalLatencies)
+	load.Latency, load.RefusalLatency = traffic.ComputeDistribution(latencies), traffic.ComputeDistribution(refusalLatencies)
 	seconds := (to - from).Seconds()
 	load.Throughput = roundFigure(float64(len(selectTimes(m.finalTimes, from, to))) / seconds)
 	blockTimes, previous := selectTimes(m.blockTimes, from, to), from

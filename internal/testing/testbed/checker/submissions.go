@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/report"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
+	"github.com/bulrush-network/bulrush/internal/traffic"
 )
 
 // checkSubmissions compares every client result with the order.
@@ -36,7 +37,7 @@ func (c *checker) checkSubmissions() {
 	for key, count := range counts {
 		c.report.Results[key.kind.String()+"/"+key.result.String()] = count
 	}
-	c.report.SendLag = report.ComputeDistribution(sendLags)
+	c.report.SendLag = traffic.ComputeDistribution(sendLags)
 	c.report.AttemptedPercent = 100 * float64(len(sendLags)) / float64(max(1, len(c.submissions)))
 	if 100*len(sendLags) < minAttemptedPercent*len(c.submissions) {
 		c.addViolation(promiseInvalidRun, "clients_behind_schedule", "clients attempted %d of %d submissions, expected at least %d%%", len(sendLags), len(c.submissions), minAttemptedPercent)

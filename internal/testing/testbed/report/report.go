@@ -5,14 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/internal/traffic"
 )
 
 // Report is the content of report.json. Counts and latencies exclude the warm-up; violations include it.
@@ -163,40 +161,17 @@ type Recovery struct {
 	Millis    Millis  `json:"ms"`
 }
 
-// Millis is a duration in milliseconds. JSON has no infinity, so Infinite is encoded as the largest finite number.
-type Millis float64
+// Millis is the unit of every duration in a report.
+type Millis = traffic.Millis
+
+// Distribution summarizes durations.
+type Distribution = traffic.Distribution
 
 // Infinite is the duration of something that never finished.
-const Infinite Millis = math.MaxFloat64
+const Infinite = traffic.Infinite
 
 // ToMillis rounds duration down to milliseconds.
 func ToMillis(duration time.Duration) Millis { return Millis(duration.Milliseconds()) }
-
-func (m Millis) String() string {
-	if m == Infinite {
-		return "infinite"
-	}
-	return strconv.FormatFloat(float64(m), 'f', 0, 64) + " ms"
-}
-
-// Distribution summarizes durations by nearest-rank percentiles. It is zero without samples.
-type Distribution struct {
-	P50  Millis `json:"p50"`
-	P90  Millis `json:"p90"`
-	P99  Millis `json:"p99"`
-	P999 Millis `json:"p999"`
-	Max  Millis `json:"max"`
-}
-
-// ComputeDistribution sorts samples and summarizes them.
-func ComputeDistribution(samples []Millis) Distribution {
-	if len(samples) == 0 {
-		return Distribution{}
-	}
-	slices.Sort(samples)
-	getRank := func(perMille int) Millis { return samples[(len(samples)*perMille+999)/1000-1] }
-	return Distribution{P50: getRank(500), P90: getRank(900), P99: getRank(990), P999: getRank(999), Max: getRank(1000)}
-}
 
 // Save writes report.json and report.html to directory.
 func (r *Report) Save(directory string) error {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"github.com/bulrush-network/bulrush/internal/traffic"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +14,7 @@ func TestDistributionUsesNearestRank(t *testing.T) {
 	for value := range 199 {
 		samples = append(samples, Millis(199-value))
 	}
-	if actual, expected := ComputeDistribution(samples), (Distribution{P50: 100, P90: 180, P99: 198, P999: Infinite, Max: Infinite}); actual != expected {
+	if actual, expected := traffic.ComputeDistribution(samples), (Distribution{P50: 100, P90: 180, P99: 198, P999: Infinite, Max: Infinite}); actual != expected {
 		t.Errorf("distribution is %+v, expected %+v", actual, expected)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/internal/traffic"
 	"github.com/bulrush-network/bulrush/types"
 )
 
@@ -161,7 +162,7 @@ func (b *AddressBook) BuildTransfer(submission Submission, expiresAt uint32) tra
 	}
 	if submission.HasReference {
 		// Sixteen hex digits are a valid reference.
-		built.Reference, _ = types.NewReference(hex.EncodeToString(binary.BigEndian.AppendUint64(nil, mixBits(submission.PaymentID))))
+		built.Reference, _ = types.NewReference(hex.EncodeToString(binary.BigEndian.AppendUint64(nil, traffic.MixBits(submission.PaymentID))))
 	}
 	return built
 }

@@ -9,13 +9,13 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 	"sort"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
+	"github.com/bulrush-network/bulrush/internal/traffic"
 )
 
 // Kind is the kind of a submission.
@@ -93,7 +93,7 @@ type Submission struct {
 type Workload struct {
 	Accounts
 	segments        []scenario.RateSegment
-	senders, payees *zipfSampler
+	senders, payees *traffic.ZipfSampler
 	minimumBalance  uint64
 	fee             uint64
 	// kindLimits holds the cumulative probabilities of the irregular kinds, in units of 2^-32.
@@ -108,8 +108,8 @@ func New(source *scenario.Scenario) *Workload {
 	workload := &Workload{
 		Accounts:       Accounts{Seed: source.Seed, AccountCount: count},
 		segments:       source.ListRateSegments(),
-		senders:        newZipfSampler(count-count/doubleSpenderDivisor, source.Accounts.Skew),
-		payees:         newZipfSampler(count, source.Accounts.Skew),
+		senders:        traffic.NewZipfSampler(count-count/doubleSpenderDivisor, source.Accounts.Skew),
+		payees:         traffic.NewZipfSampler(count, source.Accounts.Skew),
 		minimumBalance: source.GetChainParameters().MinimumBalance,
 		fee:            source.GetChainParameters().TransferFee,
 	}
@@ -124,16 +124,12 @@ func New(source *scenario.Scenario) *Workload {
 	return workload
 }
 
-// drawArrivalTimes draws sorted uniform times, which is a Poisson process with each segment's number of arrivals.
 func (w *Workload) drawArrivalTimes() {
 	random := rand.New(rand.NewPCG(w.Seed, 0))
 	for index, next := range w.segments[1:] {
 		segment := w.segments[index]
-		for range next.FirstIndex - segment.FirstIndex {
-			w.arrivalTimes = append(w.arrivalTimes, segment.Start+time.Duration(random.Int64N(int64(next.Start-segment.Start))))
-		}
+		w.arrivalTimes = append(w.arrivalTimes, traffic.DrawArrivalTimes(random, next.FirstIndex-segment.FirstIndex, segment.Start, next.Start)...)
 	}
-	slices.Sort(w.arrivalTimes)
 }
 
 func (w *Workload) findSegment(index int) scenario.RateSegment {
@@ -161,8 +157,8 @@ func (w *Workload) GetTime(index int) time.Duration {
 func (w *Workload) GetSubmission(index int) Submission {
 	submission := Submission{
 		Kind:      w.GetKind(index),
-		Sender:    w.GetSenderAccount(w.senders.drawRank(w.drawRandom(index, streamSender))),
-		Recipient: w.GetPayeeAccount(w.payees.drawRank(w.drawRandom(index, streamRecipient))),
+		Sender:    w.GetSenderAccount(w.senders.DrawRank(w.drawRandom(index, streamSender))),
+		Recipient: w.GetPayeeAccount(w.payees.DrawRank(w.drawRandom(index, streamRecipient))),
 		Amount:    w.minimumBalance + uint64(index),
 		PaymentID: w.getPaymentIDMask() ^ uint64(index), HasReference: w.drawRandom(index, streamKind)&1 == 0,
 	}
@@ -211,11 +207,11 @@ func (w *Workload) drawOriginal(index int) int {
 
 // GetClientIndex returns which of clientCount clients sends submission.
 func GetClientIndex(submission Submission, clientCount int) int {
-	return int(mixBits(uint64(submission.Sender)) % uint64(clientCount))
+	return int(traffic.MixBits(uint64(submission.Sender)) % uint64(clientCount))
 }
 
 // getPaymentIDMask has its top bit set, so that every payment id has the size of a random one.
-func (w *Workload) getPaymentIDMask() uint64 { return mixBits(w.Seed) | 1<<63 }
+func (w *Workload) getPaymentIDMask() uint64 { return traffic.MixBits(w.Seed) | 1<<63 }
 
 // GuessIndex returns the only submission that can have paymentID. The caller must compare the remaining fields.
 func (w *Workload) GuessIndex(paymentID uint64) (int, bool) {
@@ -244,14 +240,7 @@ func (w *Workload) drawKind(index int) Kind {
 }
 
 func (w *Workload) drawRandom(index, stream int) uint64 {
-	return mixBits(mixBits(w.Seed) + uint64(index*streamCount+stream)*0x9e3779b97f4a7c15)
-}
-
-// mixBits is the output function of the SplitMix64 generator.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
+	return traffic.MixBits(traffic.MixBits(w.Seed) + uint64(index*streamCount+stream)*0x9e3779b97f4a7c15)
 }
 
 func deriveSeed(seed uint64, purpose string, index int) [32]byte {
