@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record/recordtest"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -67,7 +68,9 @@ func TestAuditReadsEveryAccountOfANodeThatIsBrieflyBehind(t *testing.T) {
 	defer nodeClient.Close()
 	m, summary := &Monitor{run: run, recorder: record.NewRecorder(run, 0), stopPollers: func() {}}, new(record.NodeSummary)
 	testutil.RequireNoError(t, m.readAccounts(t.Context(), &watchedNode{Node: &run.Plan.Nodes[0], client: nodeClient}, summary))
-	isUnread := func(account record.Account) bool { return account.Balance != rpctest.InitialBalance }
+	isUnread := func(account record.Account) bool {
+		return account.Index != workload.TreasuryAccount && account.Balance != rpctest.InitialBalance
+	}
 	if !backend.hasFailed.Load() || slices.ContainsFunc(summary.Accounts, isUnread) {
 		t.Errorf("the accounts are %+v, expected all balances after one failed call", summary.Accounts)
 	}
