@@ -16,7 +16,7 @@ const (
 	// MinEraRounds is the first round whose block can end an era early.
 	MinEraRounds chain.Round = 16
 	// fastCreditCount is the number of a validator's credits that apply from MinEraRounds on. The others
-	// apply from three-eighths of the era on, so hostile validators cannot turn them into a burst of era changes.
+	// apply from a quarter of the era on, so hostile validators cannot turn them into a burst of era changes.
 	fastCreditCount = 3
 	// creditInterval is the number of blocks after which each validator regains one credit.
 	creditInterval chain.Height = 1 << 16
@@ -122,7 +122,7 @@ func (t *Tally) getEndRound(lease *chain.Lease) chain.Round {
 	case lease.SpentCredits < fastCreditCount:
 		return min(MinEraRounds, eraRounds)
 	case lease.SpentCredits < chain.MaxLeaseCredits:
-		return min(max(eraRounds/8*3, MinEraRounds), eraRounds)
+		return min(max(eraRounds/4, MinEraRounds), eraRounds)
 	}
 	return eraRounds
 }

@@ -90,14 +90,14 @@ func TestCreditsLimitEarlyEraEndsOfUpToASixth(t *testing.T) {
 		for start.Commit.Height < 5*creditInterval/2 {
 			var round chain.Round
 			start, round = runEra(network, start, listRequests(start, requesterCount))
-			if index := slices.Index([]chain.Round{MinEraRounds, 96}, round); index >= 0 {
+			if index := slices.Index([]chain.Round{MinEraRounds, 64}, round); index >= 0 {
 				counts[index]++
 			} else if round != network.Parameters.EraRounds {
 				t.Fatalf("era %d ended in round %d", start.Era-1, round)
 			}
 		}
 		if counts != expected {
-			t.Errorf("%d requesters ended %v eras in rounds 16 and 96, expected %v", requesterCount, counts, expected)
+			t.Errorf("%d requesters ended %v eras in rounds 16 and 64, expected %v", requesterCount, counts, expected)
 		}
 	}
 }
