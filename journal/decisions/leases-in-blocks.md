@@ -16,6 +16,8 @@ The chain must name one process per validator and era, cheaply enough that a res
 | How long is a suspension? | In eras, 16-round eras would shorten it sixteenfold. | It counts multiples of `era_rounds` in the height, which needs no new state. Credits return the same way. |
 | Who decides on an activation? | Before version 2 the proposer did, and one upgraded validator could stall a network. | It is a function of the leases: five-sixths of the unbanned weight, and at least a quorum. A block that says otherwise is invalid. |
 
+[A later change](latency-tail.md) added credits, and made an early end the proposer's choice.
+
 A build decodes the activation of a version that it lacks. It can therefore finish its last era, and say why it stops.
 
 ## Large blocks
