@@ -100,6 +100,8 @@ type Application struct {
 
 	snapshotMutex sync.Mutex
 	snapshots     []*snapshot
+	// checkpointSnapshotHeight is Commit.SnapshotHeight of the last block that has ended an era.
+	checkpointSnapshotHeight chain.Height
 }
 
 var _ application.Application = (*Application)(nil)
@@ -189,6 +191,9 @@ func (a *Application) Execute(block *chain.Block, payload application.Payload) (
 		commit.SnapshotHeight, commit.SnapshotRoot = parent.Height, snapshotRoot
 	}
 	a.commit = commit
+	if block.IsLastOfEra() {
+		a.checkpointSnapshotHeight = commit.SnapshotHeight
+	}
 	if len(a.speculated) != 0 && a.speculated[0].commit.BlockID == block.ID {
 		a.speculated = a.speculated[1:]
 	} else {

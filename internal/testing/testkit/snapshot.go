@@ -14,7 +14,7 @@ const (
 	// A snapshot has at most maxChunkCount chunks of at least minChunkSize bytes.
 	minChunkSize, maxChunkCount = 64, 32
 	// servedSnapshotCount is the number of snapshots that an Application keeps. Like the
-	// ledger, it keeps one more if that was read since its successor was taken.
+	// ledger, it keeps one more if that was read since its successor was taken, and the one that the last checkpoint names.
 	servedSnapshotCount = 2
 )
 
@@ -55,7 +55,8 @@ func (a *Application) takeSnapshot() (chain.Hash, error) {
 		if first > 0 && a.snapshots[first-1].isBeingRead {
 			first--
 		}
-		a.snapshots = append(a.snapshots[first:], newSnapshot(a.commit.Height, state))
+		older := slices.DeleteFunc(slices.Clone(a.snapshots[:first]), func(old *snapshot) bool { return old.height != a.checkpointSnapshotHeight })
+		a.snapshots = append(append(older, a.snapshots[first:]...), newSnapshot(a.commit.Height, state))
 		for _, kept := range a.snapshots {
 			kept.isBeingRead = false
 		}
