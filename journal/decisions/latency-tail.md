@@ -8,7 +8,7 @@ In 75 s of `fork-bomb` on the testbed, the p50 was 284 ms and the p99 672, with 
 | --- | --- |
 | A failed turn adds a timeout, 150 ms, to every transfer in flight. | Ten bad leaders failed over a dozen turns. |
 | Early era ends lost verdicts. | Four of those turns were in the last four rounds of an era, and got no strikes. |
-| Some machines are overloaded. | Ten of 60 had 72% of the steps above 60 ms. Leaders that had missed two of four bundles had 8% of the honest turns, but 18 of the 41 above 130 ms. |
+| Some machines are overloaded. | Ten of 60 had 73% of the steps above 60 ms. Leaders that had missed two of four bundles had 8% of the honest turns, but 18 of the 41 above 130 ms. |
 | An era change leaves a gap of five rounds between two blocks. | Restarts caused 15 changes in 50 s. |
 | A validator without credits waited for round 256. | It voted up to 21 s after its start. The first 5 s went to connections and the start-up query. |
 
@@ -44,7 +44,7 @@ So an era change costs what it did, and is now the largest single delay.
 
 ## Wrong guesses
 
-- The first hedge ignored the distance. With rounds of 75 ms and round trips of 52, a successor that `stealthy_leader` had excluded lost its turn while it fetched, and was demoted. The hedge now waits one more round trip, so distant networks gain little from it.
-- We first let any request end an era at round 96, without a credit. `lease_flood` then held the p99 at 210 instead of 160 to 165 for good. With the limit, it is 205 to 210 for 40 s and then 155 to 160.
+- The first hedge ignored the distance. With rounds of 75 ms and round trips of 52, a successor that `stealthy_leader` had excluded needed 2.6 estimates, and an honest leader was demoted. The hedge now waits one more round trip, so distant networks gain little from it.
+- We first let any request end an era at round 96, without a credit. `lease_flood` then held the p99 at 210 instead of 160 to 165 for good. With the limit, still at round 96, it is 205 to 210 for 40 s and then 155 to 160.
   The chain cannot tell a hostile request from a restart, so no rule serves unlimited restarts quickly and also makes a flood free.
 - A leader that yields is never scored. An attacker with `erratic_confirmations` therefore kept its standing, and failed round 1 of an era, which has no bundles. The last bundles of an era now count in the next.
