@@ -26,7 +26,7 @@ type Workload struct {
 	maxBatchSize      int
 	// window is the expiry window, by default longWindow.
 	window time.Duration
-	// hasSecondArchive keeps the blocks that are pruned while the first archive is down. Their transfers would have no proof.
+	// hasSecondArchive adds an archive that loses no data, for faults that can delete every other copy of a block.
 	hasSecondArchive bool
 	// hasLightLoad selects few accounts and a low rate.
 	hasLightLoad    bool
@@ -45,7 +45,7 @@ var workloads = []Workload{
 	{name: "payouts", description: "8 processes make equal payments from one key under kills, stalls and a lying entry node",
 		validatorCount: 4, parameters: defaultEras, window: 10 * time.Second, hasLightLoad: true, runIteration: runPayouts},
 	{name: "short-window", description: "the workload mixed with an expiry window of 4 s",
-		validatorCount: 4, parameters: shortEras, window: 4 * time.Second, isRepeating: true, runIteration: injectRandomFault},
+		validatorCount: 4, parameters: shortEras, window: 4 * time.Second, hasSecondArchive: true, isRepeating: true, runIteration: injectRandomFault},
 	{name: "crash", description: "SIGKILL or SIGTERM of some or all nodes, also during start-up",
 		validatorCount: 4, parameters: shortEras, isRepeating: true, runIteration: injectCrash},
 	{name: "power-loss", description: "some or all nodes lose their unsynced writes (mounts ext4 images)",
@@ -73,13 +73,13 @@ var workloads = []Workload{
 	{name: "restart-in-partition", description: "all nodes restart at once during a partition",
 		validatorCount: 7, parameters: shortEras, isRepeating: true, runIteration: injectRestartInPartition},
 	{name: "wipe", description: "under a third of the validators and the archive lose their homes",
-		validatorCount: 7, parameters: shortEras, isRepeating: true, runIteration: injectWipe},
+		validatorCount: 7, parameters: shortEras, hasSecondArchive: true, isRepeating: true, runIteration: injectWipe},
 	{name: "restore", description: "under a third are restored from backups, with or without discard-signing-state",
 		validatorCount: 4, parameters: shortEras, isRepeating: true, runIteration: injectRestore},
 	{name: "corrupt-log", description: "under a third restart with a corrupt write-ahead log",
 		validatorCount: 4, parameters: shortEras, isRepeating: true, runIteration: injectLogCorruption},
 	{name: "corrupt-store", description: "under a third and the archive restart with corrupt block, ledger or index files",
-		validatorCount: 4, parameters: shortEras, isRepeating: true, runIteration: injectStoreCorruption},
+		validatorCount: 4, parameters: shortEras, hasSecondArchive: true, isRepeating: true, runIteration: injectStoreCorruption},
 	{name: "corrupt-store-majority", description: "up to all but one validator restart with corrupt stores and intact logs",
 		validatorCount: 4, parameters: shortEras, isRepeating: true, runIteration: injectMajorityStoreCorruption},
 	{name: "disk-full", description: "some or all disks fill up and are freed later (mounts tmpfs)",
@@ -104,7 +104,7 @@ var workloads = []Workload{
 	{name: "lost-blocks-quorum", description: "a quorum loses data/blocks, with intact logs, while the other validators lag",
 		validatorCount: 4, parameters: defaultEras, runIteration: injectBlockLossOfQuorum},
 	{name: "mixed", description: "a random sequence of the faults above that need no mount",
-		validatorCount: 7, parameters: shortEras, isRepeating: true, runIteration: injectRandomFault},
+		validatorCount: 7, parameters: shortEras, hasSecondArchive: true, isRepeating: true, runIteration: injectRandomFault},
 	{name: "wipe-third", description: "a third of the validators lose their homes at once, and an operator rebuilds",
 		validatorCount: 4, parameters: defaultEras, runIteration: injectWipeOfThird},
 	{name: "wipe-rolling", description: "validators lose their homes in sequence, each after the previous one is ready",
