@@ -7,3 +7,5 @@ Do leases, early era ends and the larger transfers cost latency there, against 2
 The testbed's 63 machines are the smallest set that runs those scenarios as defined.
 
 A second question followed. What do top-ups, early proofs and the handling of slow leaders each gain there, and is the burst back at the level of 2bb55a1?
+
+A third: did rules version 2 break the scenarios that one machine cannot run validly (`overload`, `power-loss`, `burst-failure`, `deep-forks`, `slow-leaders-worst`), and what does the AVX2 verifier carry?
