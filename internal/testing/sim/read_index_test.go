@@ -10,7 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 )
 
-// readChecker tracks the highest block with a payload that an honest node has reported as final.
+// readChecker tracks the highest block with a payload that an honest node has reported as final, or proved early.
 type readChecker struct {
 	t                            *testing.T
 	scannedHeight, payloadHeight chain.Height
@@ -27,7 +27,7 @@ func (c *readChecker) updatePayloadHeight(r *run) {
 				break
 			}
 			if c.scannedHeight++; record.Block.PayloadSize != 0 {
-				c.payloadHeight = c.scannedHeight
+				c.payloadHeight = max(c.payloadHeight, c.scannedHeight)
 			}
 		}
 	}
@@ -95,7 +95,7 @@ func TestCitationsConfirmReadsWithoutStatements(t *testing.T) {
 
 func checkContinuousReads(t *testing.T, generate func(seed uint64, validatorCount int) *Scenario, dropsStatements bool) {
 	t.Parallel()
-	laggingReadCount := 0
+	laggingReadCount, earlyProofCount := 0, 0
 	// A continuous read begins when its node has just caught up, so the first seeds run again with waitsForLag.
 	const seedCount, repeatedSeedCount = 24, 4
 	for index := range uint64(seedCount + repeatedSeedCount) {
@@ -103,6 +103,12 @@ func checkContinuousReads(t *testing.T, generate func(seed uint64, validatorCoun
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			scenario, checker := generate(seed, 7), &readChecker{t: t, dropsStatements: dropsStatements}
 			scenario.script = func(r *run) {
+				r.observeEarlyProof = func(_ *node, proof *chain.SummitProof) {
+					if proof.Commit.OutcomeCount != 0 && proof.Commit.Height > checker.payloadHeight {
+						checker.payloadHeight = proof.Commit.Height
+						earlyProofCount++
+					}
+				}
 				for _, reader := range r.nodes {
 					if reader.isHonest() {
 						reader.reads = &continuousReads{readChecker: checker, reader: reader, waitsForLag: waitsForLag}
@@ -114,6 +120,9 @@ func checkContinuousReads(t *testing.T, generate func(seed uint64, validatorCoun
 		})
 	}
 	t.Logf("%d confirmed reads began at a lagging node", laggingReadCount)
+	if earlyProofCount == 0 {
+		t.Error("no early proof raised the height that reads must reach")
+	}
 	if laggingReadCount == 0 {
 		t.Error("no read that began at a lagging node was confirmed")
 	}
