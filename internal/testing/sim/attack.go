@@ -100,7 +100,7 @@ func (r *run) findAttackObstacle() string {
 			continue
 		}
 		behavior := subject.spec.Attack.Behaviors[0]
-		needsTurn := strings.HasSuffix(behavior, "_leader") || strings.HasSuffix(behavior, "_proposals")
+		needsTurn := strings.HasSuffix(behavior, "_leader") || strings.HasSuffix(behavior, "_proposals") || behavior == "framed_relays"
 		if needsTurn && r.now > r.heal.time+maxTurnWait && r.isSkippedAsLeader(subject) {
 			continue
 		}
