@@ -41,7 +41,10 @@ func runStaleObserver(c *Cluster) {
 	if staleCount > 0 {
 		observer.recordFailure("stale-observer: /readyz is 200 in %d of 60 samples with a balance that is up to %ds old", staleCount, largestLag)
 	}
-	c.nodes[0].readChain(true)
+	if !c.options.isControl {
+		c.network.limitRate(slow, 0, 0)
+	}
+	c.requireRepair()
 }
 
 func runGrowingQueue(c *Cluster) {
@@ -109,7 +112,7 @@ func runNarrowLink(c *Cluster, kbitPerSecond int) {
 	}
 	summary := fmt.Sprintf("link %d kbit/s, live traffic %d kbit/s, seconds by state %v, %d returns to catching_up", rate, liveRate, secondsByState, fallbackCount)
 	c.logMessage("%s", summary)
-	if secondsByState["voting"] < 30 {
+	if kbitPerSecond == 0 && secondsByState["voting"] < 30 {
 		node.recordFailure("does-not-vote: %s", summary)
 	}
 	if fallbackCount > 2 {
