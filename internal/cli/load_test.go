@@ -31,12 +31,13 @@ func TestLoadRefusesInvalidRunsBeforeItSends(t *testing.T) {
 	}
 }
 
-func TestLoadCostsOnlyFees(t *testing.T) {
+func TestLoadCostsOnlyFeesAndReturnsEarlierFunds(t *testing.T) {
 	f := newPaymentFixture(t)
 	f.expectJSON(true, formatLine(`{"offered":20,"final":20,"applied":20,"failures":{}}`), f.buildLoadArguments()...)
-	// Each of the 4 accounts exists in the fixture, and has one funding and one refund.
-	if account, _ := f.ledger.GetAccount(t.Context(), rpctest.DeriveKey("account", 0).GetPublicKey()); account.Balance != rpctest.InitialBalance-20-2*4 {
-		t.Errorf("the run has cost %d, expected 28 fees", rpctest.InitialBalance-account.Balance)
+	// In the fixture each of the 4 accounts starts with funds, as after a killed run. It has one funding and one refund.
+	const expectedBalance = 5*rpctest.InitialBalance - 20 - 2*4
+	if account, _ := f.ledger.GetAccount(t.Context(), rpctest.DeriveKey("account", 0).GetPublicKey()); account.Balance != expectedBalance {
+		t.Errorf("the key's balance is %d, expected %d", account.Balance, expectedBalance)
 	}
 }
 

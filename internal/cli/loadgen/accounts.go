@@ -20,7 +20,7 @@ type account struct {
 	wallet         *client.Wallet
 	address        client.Address
 	scheduledCount uint64
-	// balance is a lower bound on the spendable funds that this run has left in the account.
+	// balance is a lower bound on the account's spendable funds.
 	balance uint64
 }
 
@@ -42,14 +42,18 @@ func (g *Generator) FundAccounts(ctx context.Context, trusting *client.Client) e
 	if err != nil {
 		return fmt.Errorf("read the key's balance: %w", err)
 	}
-	deposits, err := g.findDeposits(ctx, trusting)
+	states, err := g.readAccounts(ctx, trusting)
 	if err != nil {
 		return fmt.Errorf("look up the accounts: %w", err)
 	}
 	fee, cost := g.Network.Parameters.TransferFee, new(big.Int)
 	cost.Mul(big.NewInt(int64(len(g.payments)+2*len(g.accounts))), new(big.Int).SetUint64(transferAmount+fee))
-	for _, deposit := range deposits {
-		cost.Add(cost, new(big.Int).SetUint64(deposit))
+	deposits := make([]uint64, len(states))
+	for index := range states {
+		if !states[index].Exists {
+			deposits[index] = g.Network.Parameters.MinimumBalance
+			cost.Add(cost, new(big.Int).SetUint64(deposits[index]))
+		}
 	}
 	if !cost.IsUint64() || cost.Uint64() > funder.SpendableBalance {
 		return fmt.Errorf("insufficient funds: the run needs %d, but the key can spend %d; lower --rate, --duration or --accounts", cost, funder.SpendableBalance)
@@ -64,33 +68,30 @@ func (g *Generator) FundAccounts(ctx context.Context, trusting *client.Client) e
 	// An interruption waits for these results, because RefundKey needs them.
 	results := g.Client.SubmitMany(context.WithoutCancel(ctx), transfers, g.Options)
 	for index := range results {
+		g.accounts[index].balance = states[index].SpendableBalance // A killed run leaves funds.
 		if results[index].Outcome == client.Applied {
-			g.accounts[index].balance = getBudget(index)
+			g.accounts[index].balance += getBudget(index)
 		}
 	}
 	return checkApplied("fund the accounts", results)
 }
 
-// findDeposits returns the minimum balance for each account that does not exist, and 0 for the others.
-func (g *Generator) findDeposits(ctx context.Context, trusting *client.Client) ([]uint64, error) {
+func (g *Generator) readAccounts(ctx context.Context, trusting *client.Client) ([]client.Account, error) {
 	ctx, cancel := context.WithTimeout(ctx, g.Options.Timeout)
 	defer cancel()
-	deposits := make([]uint64, len(g.accounts))
+	states := make([]client.Account, len(g.accounts))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentQueries)
 	for index := range g.accounts {
-		group.Go(func() error {
-			account, err := trusting.GetAccount(ctx, g.accounts[index].address)
-			if !account.Exists {
-				deposits[index] = g.Network.Parameters.MinimumBalance
-			}
+		group.Go(func() (err error) {
+			states[index], err = trusting.GetAccount(ctx, g.accounts[index].address)
 			return err
 		})
 	}
-	return deposits, group.Wait()
+	return states, group.Wait()
 }
 
-// RefundKey returns the funds that this run has left in the accounts, except their minimum balances.
+// RefundKey returns the funds of the accounts, except their minimum balances.
 func (g *Generator) RefundKey(ctx context.Context) error {
 	var transfers []client.Transfer
 	for _, source := range g.accounts {
