@@ -17,3 +17,18 @@ In 11 paired returns of real validators at 900 or 1,400 kbit/s, on a busy machin
 
 **What remains.** The repeat, or all later requests, can go to paused peers too (`TestKnownIssuePausedPeersInterruptAFollowerOnANarrowLink`).
 More repeats were not tried, because [duplicates filled the link](slow-links.md) before.
+
+## Three further causes
+
+With rules version 2, seeds 1 to 100 at both rates failed in 5 of 200 runs at f39c7e6. The signing lease had no part in the four that were traced.
+
+| seeds | cause | fix | test |
+| --- | --- | --- | --- |
+| 39, 49 | The first window's median was measured while the queue grew, so the timeout of a range was 1.4 s behind a queue of 2 s. Retries of up to 1.5 MB took 7 s of a link that has a third to spare, and service started 20 s late. | While the smallest window is full, the latest response time also raises the timeout. | `TestRangesDoNotTimeOutInTheQueueOfASlowLink` |
+| 41 | The round trip seemed to be 238 ms instead of 47, as in seed 117, but before the validator followed the stream. A link with 0.76 times the required rate passed its probe. | Every validator measures the round trip by its probes. | `TestProbeCorrectsTheRoundTripOfQueuedPolls` |
+| 25 | Each late response postponed the next poll, so none left for 1.45 s. That gap counted as lag, beside a real one of 2.8 s. | On a narrow link the interval counts from the time at which the poll was sent. | `TestQueuedPollDoesNotPostponeTheNextOnANarrowLink` |
+
+With all three, none of the 200 runs fails; they were not measured separately. Service starts at 38 to 48 s at 1.65 Mbit/s (the limit is 60), and at 46 to 62 s at 1.5 (the limit is 85).
+The lag stays at least 0.55 s under its limit. Nothing was run on real processes.
+
+**Cost.** While the smallest window is full, one slow peer can raise the timeout of a range up to 3 s, until later responses lower it. Blocks of 30 KB at 1 Mbit/s or less still cause some retries at the start.

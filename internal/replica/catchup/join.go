@@ -242,9 +242,7 @@ func (c *Client) handlePadding(peer transport.PeerID, received *response) {
 	index := slices.Index(c.probe.awaitedPeers, peer)
 	c.probe.awaitedPeers = slices.Delete(c.probe.awaitedPeers, index, index+1)
 	// On a full link every poll may have waited behind blocks, which would extend the deadline of a probe.
-	if c.isFollowing {
-		c.roundTrip = min(c.roundTrip, c.now-c.probe.sentAt)
-	}
+	c.roundTrip = min(c.roundTrip, c.now-c.probe.sentAt)
 	// advanceProbe does not run while the store lacks a new checkpoint, so it may have missed the deadline.
 	if uint64(len(received.content)) == received.argument && c.now <= c.computeProbeDeadline(c.probe) {
 		c.probePeers = append(c.probePeers, peer)

@@ -20,7 +20,6 @@ func TestProbeCorrectsTheRoundTripOfQueuedPolls(t *testing.T) {
 	if measured := live.client.GetRoundTrip(); measured < roundTrip+queueDelay {
 		t.Fatalf("the round trip of the polls is %s, expected at least %s", measured, roundTrip+queueDelay)
 	}
-	live.client.isFollowing = true
 	live.client.startProbe(minProbeTime)
 	live.runToHeight(25)
 	if measured := live.client.GetRoundTrip(); measured < roundTrip || measured >= roundTrip+queueDelay {

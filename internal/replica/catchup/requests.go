@@ -222,16 +222,25 @@ func (c *Client) recordSuccess(key request, peer transport.PeerID, size int) {
 		}
 		c.window.recordResponse(c.now, sentAt, size, c.requestedBytes)
 		c.recordPromptRange(sentPoll{key, peer, sentAt}, size)
-		// After many small ranges, a large one would time out in transit, and its retry would double the queue.
-		minTimeout := min(rangeTimeoutFactor*c.window.fullResponseTime, maxBackoff)
-		if c.isLinkNarrow() {
-			minTimeout = maxBackoff
-		}
-		c.ranges.SetMinTimeout(minTimeout)
+		c.ranges.SetMinTimeout(c.computeMinRangeTimeout(c.now - sentAt))
 	}
 	c.selectRequester(key).RecordResponse(c.now, key, peer, requester.OutcomeComplete)
 	c.removeRequest(key)
 	c.holder, c.progressAt, c.refusalCount, c.consecutiveBlockFailureCount = peer, c.now, 0, 0
+}
+
+// computeMinRangeTimeout keeps a range from timing out in the link's queue, which its retry would double.
+// responseTime is that of the latest response, whose request is still open.
+func (c *Client) computeMinRangeTimeout(responseTime time.Duration) time.Duration {
+	if c.isLinkNarrow() {
+		return maxBackoff
+	}
+	queueTime := c.window.fullResponseTime
+	// The smallest window cannot shrink to shorten the queue, and its first median was measured while the queue grew.
+	if c.window.bytes == minWindowBytes && !c.hasCredit() {
+		queueTime = max(queueTime, responseTime)
+	}
+	return min(rangeTimeoutFactor*queueTime, maxBackoff)
 }
 
 // recordRefusal passes the request to another peer at once.

@@ -132,6 +132,10 @@ func (c *Client) handlePoll(peer transport.PeerID, received *response) error {
 		return nil
 	}
 	c.pollAt = c.now + pollInterval
+	// The lag is measured from the last poll, so a poll's wait in a queue must not postpone the next one.
+	if c.isLinkNarrow() {
+		c.pollAt = sentAt + c.roundTrip + pollInterval
+	}
 	c.recordPoll(polled)
 	if !c.isConnected(c.source) {
 		c.startSubscription(peer)
