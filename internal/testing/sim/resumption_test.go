@@ -152,6 +152,23 @@ func TestLongKnownIssueFalseAttestationsDelayTheResumption(t *testing.T) {
 	})
 }
 
+// Validators with 12 of 37 weight have restarted. The other holders are a quorum only with a hostile one.
+func TestLongKnownIssueHostileHolderDelaysTheResumptionOfRestartedValidators(t *testing.T) {
+	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
+		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
+	}
+	result := Run(GenerateAttackScenario(131000318, 0), Options{})
+	testutil.ExpectFailure(t, "restarted validators resume their leases only after 5 s without a certificate, which can be over 10 rounds", func() error {
+		if result.Violation == nil {
+			return nil
+		}
+		if result.Violation.Check != CheckResumption {
+			t.Fatal(result.Violation)
+		}
+		return result.Violation
+	})
+}
+
 // A leader sends each validator its own fork of a proposal. The bandwidth is 2 MiB/s at 300 validators,
 // scaled by the square of validatorCount.
 func TestLongKnownIssuePrivateProposalsDelayTheResumption(t *testing.T) {
