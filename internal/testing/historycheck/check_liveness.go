@@ -35,6 +35,13 @@ func (k *Checker) sumReachableWeight(node int, from, to time.Duration) (weight i
 		}
 	}
 	reached, isCounted := []int{node}, map[int]bool{}
+	for _, event := range k.eventsByNode[node] {
+		// A copy of a home brings the units that have reached its source.
+		source := slices.IndexFunc(k.Nodes, func(spec NodeSpec) bool { return event.Detail == clonePrefix+spec.Name })
+		if source >= 0 && from <= event.Time && event.Time <= to && !slices.Contains(reached, source) {
+			reached = append(reached, source)
+		}
+	}
 	for index := 0; index < len(reached); index++ {
 		validator := k.getValidatorIndex(reached[index])
 		if validator >= 0 && !isCounted[validator] {

@@ -463,13 +463,16 @@ func (n *Node) restoreHome(discardsSigningState bool) {
 	n.recordAction("data_loss", fmt.Sprintf("restored the backup, discard-signing-state=%t", discardsSigningState))
 }
 
+// clonePrefix precedes the name of the source in the event of cloneHome.
+const clonePrefix = "copied the home of "
+
 // cloneHome replaces the home by a copy of that of source, which keeps running.
 func (n *Node) cloneHome(source *Node) {
 	killNodes(n)
 	source.copyHome(n.home)
 	n.syncDisk()
 	n.hasLostState = true
-	n.recordAction("data_loss", "copied the home of "+source.Name)
+	n.recordAction("data_loss", clonePrefix+source.Name)
 }
 
 // moveHome ends the process with signal, and replaces the home by a copy. Unless it is confirmed, the copy needs a new lease.
