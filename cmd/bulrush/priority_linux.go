@@ -12,9 +12,9 @@ import (
 
 // These settings matter only on a core that several nodes share.
 const (
-	// startUpNiceOffset gives a starting node about a tenth of the scheduler weight of its neighbours (journal/catch-up.md).
+	// startUpNiceOffset gives a starting node about a tenth of the scheduler weight of its neighbours (journal/decisions/catch-up.md).
 	startUpNiceOffset = 10
-	// leaderNiceOffset gives a leader, for which the whole network waits, about nine times their weight (journal/round-latency.md).
+	// leaderNiceOffset gives a leader, for which the whole network waits, about nine times their weight (journal/decisions/round-latency.md).
 	leaderNiceOffset = -10
 	minNice, maxNice = -20, 19
 	// timeSlice lets a validator finish its work for a round before a neighbour evicts its caches. Linux 6.12 and later honor it.

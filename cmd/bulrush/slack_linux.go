@@ -10,11 +10,11 @@ import (
 )
 
 // timerSlack is the time by which the kernel may delay a wake-up. Go's monitor thread polls every
-// 20 µs whenever the process is busy, which is a large part of a validator's CPU time on a shared core (journal/round-latency.md).
+// 20 µs whenever the process is busy, which is a large part of a validator's CPU time on a shared core (journal/decisions/round-latency.md).
 const timerSlack = time.Millisecond
 
 // monitorTimerSlack applies to the monitor thread alone. It is the longest interval to which the
-// runtime itself backs off, and saves a tenth of a validator's CPU time (journal/cpu-per-round.md).
+// runtime itself backs off, and saves a tenth of a validator's CPU time (journal/decisions/cpu-per-round.md).
 const monitorTimerSlack = 10 * time.Millisecond
 
 // raiseTimerSlack executes the program again unless its timer slack is at least timerSlack. Without

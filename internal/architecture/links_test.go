@@ -34,7 +34,7 @@ func listAnchors(markdown string) (anchors []string) {
 }
 
 func TestRelativeLinksInDocumentsResolve(t *testing.T) {
-	for _, pattern := range []string{"../../*.md", "../../docs/*.md", "../../journal/*.md"} {
+	for _, pattern := range []string{"../../*.md", "../../docs/*.md", "../../journal/*.md", "../../journal/*/*.md"} {
 		pagePaths, err := filepath.Glob(pattern)
 		if err != nil || len(pagePaths) == 0 {
 			t.Fatalf("%s matches no file (error: %v)", pattern, err)

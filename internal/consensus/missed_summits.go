@@ -11,7 +11,7 @@ const maxDownsetSearches = 2
 // Evidence removes an equivocator from every level. A node that records it before it has detected a
 // summit misses that summit, and a bare quorum needs up to seven new levels to replace it. So a node
 // whose certificates have paused also searches the downsets of the units that name a higher finalized
-// block and lack some of its evidence (journal/missed-summits.md).
+// block and lack some of its evidence (journal/bugs/missed-summits.md).
 type missedSummitState struct {
 	// examinedUnitCount is the number of units, in acceptance order, that need no further search.
 	examinedUnitCount int

@@ -4,7 +4,7 @@ import "github.com/bulrush-network/bulrush/internal/consensus/dag"
 
 // A large payload slows the following rounds, whose leaders get the complaints. So validators confirm
 // a payload above basePayloadLimit only up to payloadGrowthFactor times the median of the recent ones,
-// which a minority of the leaders does not move (journal/worst-attack.md).
+// which a minority of the leaders does not move (journal/decisions/worst-attack.md).
 const (
 	basePayloadLimit    = 160 << 10
 	payloadGrowthFactor = 4

@@ -13,7 +13,7 @@ import (
 
 // By default the heap goal is twice the live heap, which grows through an era and then drops. The
 // runtime releases the difference and faults it in again, at several microseconds a page on a
-// virtual machine. A constant goal keeps the same pages in use (journal/transfer-cost.md).
+// virtual machine. A constant goal keeps the same pages in use (journal/decisions/transfer-cost.md).
 const (
 	// defaultHeapGoal leaves room for stacks, runtime metadata and the executable within 128 MiB.
 	defaultHeapGoal = 96 << 20

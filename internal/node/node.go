@@ -277,7 +277,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	observerWork := newObserverWorkQueue()
 	replicaConfig.QueueObserverWork, n.services = observerWork.queueWork, append(n.services, observerWork.runJobs)
 	n.worker = startWorker()
-	// On one CPU, other goroutines run at each handoff and delay the own unit (journal/core-effects.md).
+	// On one CPU, other goroutines run at each handoff and delay the own unit (journal/decisions/core-effects.md).
 	if runtime.GOMAXPROCS(0) > 1 {
 		replicaConfig.Worker = n.worker
 	}

@@ -25,7 +25,7 @@ const (
 	directAfterTimeout = 400 * time.Millisecond
 )
 
-// aggregationState belongs to the sending of units through aggregators (journal/aggregation.md).
+// aggregationState belongs to the sending of units through aggregators (journal/decisions/aggregation.md).
 type aggregationState struct {
 	sealer     *aggregation.Sealer
 	aggregator *aggregation.Aggregator

@@ -19,7 +19,7 @@ const (
 
 // earlyProposal is a broadcast that arrived over a round before the core could use it. The core keeps blocked
 // units and payloads for a few rounds only. If one fetch takes longer, the proposals that arrive meanwhile
-// would need the next fetch, and so on for ever (journal/slow-links.md).
+// would need the next fetch, and so on for ever (journal/decisions/slow-links.md).
 type earlyProposal struct {
 	leader chain.ValidatorIndex
 	round  chain.Round

@@ -73,7 +73,7 @@ const evictionStep = 256 << 10
 
 // TrimCache follows an append from oldSize to newSize, and keeps about the last retainedBytes of file
 // cached. The next appends then reuse the evicted pages. On a virtual machine, a page that has long
-// been free costs several times as much (journal/transfer-cost.md).
+// been free costs several times as much (journal/decisions/transfer-cost.md).
 func TrimCache(file File, oldSize, newSize, retainedBytes int64) {
 	if length := (newSize - retainedBytes) / evictionStep * evictionStep; length > max(0, oldSize-retainedBytes) {
 		file.EvictCache(length)

@@ -15,7 +15,7 @@
 //  3. A round has at most one witness step.
 //  4. Every Duty has a deadline after the current time, so a round never waits without a timer.
 //
-// journal/pacemaker.md has the measurements behind the constants.
+// journal/decisions/pacemaker.md has the measurements behind the constants.
 package pacemaker
 
 import (

@@ -78,7 +78,7 @@ type limits struct {
 	maxFlushJitter time.Duration
 }
 
-// journal/account-store.md has the measurements behind these values.
+// journal/decisions/account-store.md has the measurements behind these values.
 func getDefaultLimits() limits {
 	return limits{
 		chunkSize: 512 << 10, maxAccounts: genesis.MaxAccounts, shardBits: 20, stampBlocks: 1024,

@@ -58,7 +58,7 @@ func mapLoadState(b *testing.B, path string) *loadState {
 // BenchmarkMeshLoad runs 300 meshes, one per process, on 8 cores. Each core is a
 // host whose inbound packets pass a user-space tunnel that costs CPU time and can
 // drop them. It needs root, ip and taskset, creates its own network namespace and
-// takes about two minutes. Run it with -benchtime 1x (journal/connection-load.md).
+// takes about two minutes. Run it with -benchtime 1x (journal/decisions/connection-load.md).
 func BenchmarkMeshLoad(b *testing.B) {
 	role, indexText, _ := strings.Cut(os.Getenv(loadRoleVariable), " ")
 	index, _ := strconv.Atoi(indexText)

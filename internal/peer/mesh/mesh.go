@@ -356,7 +356,7 @@ func generateUint64() uint64 {
 
 // ExpectMessages prepares for one small message from every peer. TCP acknowledges the first
 // segment on an idle connection at once, which would double the packets that a leader handles
-// before it can propose (journal/round-latency.md).
+// before it can propose (journal/decisions/round-latency.md).
 func (m *Mesh) ExpectMessages() {
 	for _, target := range m.peers {
 		if link := target.connection.Load(); link != nil && link.socket.rawConn != nil {

@@ -14,7 +14,7 @@ const (
 	// maxBatchSize limits the plaintext of one write.
 	maxBatchSize = 128 << 10
 	// maxRecordSize limits the plaintext of one TLS record. The receiver keeps a buffer of
-	// twice the largest record for the life of the connection (journal/connection-load.md).
+	// twice the largest record for the life of the connection (journal/decisions/connection-load.md).
 	maxRecordSize = 4 << 10
 	// maxOvertakingBytes is the live data after which waiting bulk data gets one chunk.
 	maxOvertakingBytes = 256 << 10

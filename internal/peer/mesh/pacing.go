@@ -34,7 +34,7 @@ func (p *pacer) recordEvent(now time.Duration, limit eventRate) {
 
 // pacingState limits the connection work with all validators together. No
 // failure raises a limit, so overload cannot create more work
-// (journal/connection-load.md). Mesh.mutex guards it.
+// (journal/decisions/connection-load.md). Mesh.mutex guards it.
 type pacingState struct {
 	handshakePacer, retryPacer, probePacer pacer
 	grantCount                             int

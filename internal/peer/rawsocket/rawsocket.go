@@ -1,6 +1,6 @@
 // Package rawsocket reads and writes non-blocking sockets without telling the Go scheduler. An
 // ordinary system call wakes the runtime's monitor thread, which costs two context switches, and may
-// hand the processor to another thread (journal/cpu-per-round.md, journal/peer-send-path.md).
+// hand the processor to another thread (journal/decisions/cpu-per-round.md, journal/decisions/peer-send-path.md).
 //
 // The monitor thread preempts goroutines. It still wakes at the next timer or file operation.
 package rawsocket

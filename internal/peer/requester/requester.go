@@ -44,7 +44,7 @@ type Config struct {
 	// HalvesStaleTimeout halves the timeout, down to MaxBackoff, whenever it expires without any response.
 	// It may have been measured during a fault that has ended, and silent peers give no sample to correct it.
 	// The next sample restores the measured value. Set it for requests that a round waits for, and not for
-	// bulk transfers, whose repeats would fill a slow link (journal/flow-control.md).
+	// bulk transfers, whose repeats would fill a slow link (journal/decisions/flow-control.md).
 	HalvesStaleTimeout bool
 }
 

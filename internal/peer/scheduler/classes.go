@@ -14,7 +14,7 @@ const (
 	// ClassCatchUp is for certified blocks and snapshots.
 	ClassCatchUp
 	// ClassBacklog is for old blocks. Executing them costs far more than sending them, and its lower rate
-	// spreads that work when many validators return together (journal/slow-links.md).
+	// spreads that work when many validators return together (journal/decisions/slow-links.md).
 	ClassBacklog
 	// ClassCount is the number of classes.
 	ClassCount

@@ -24,7 +24,7 @@ func (s Shape) CountRelays() int { return s.TotalShards * s.GroupCount }
 
 // ChooseShape returns the shape that spreads size bytes soonest among those with which a receiver
 // fails to decode with a probability of at most maxFailureRate. It returns false if the leader
-// should send directly. journal/dissemination.md has the cost model.
+// should send directly. journal/decisions/dissemination.md has the cost model.
 func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, maxFailureRate float64) (best Shape, isCoded bool) {
 	if size*receiverCount <= maxDirectBytes || candidateCount < minCandidateCount {
 		return Shape{}, false

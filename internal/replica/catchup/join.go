@@ -37,7 +37,7 @@ const (
 )
 
 // joinState decides when a validator that has caught up leaves the stream. The broadcasts would fill a link
-// that is too narrow for them, and interrupt the service to clients (journal/slow-links.md).
+// that is too narrow for them, and interrupt the service to clients (journal/decisions/slow-links.md).
 //
 //  1. If the download was fast enough for the broadcasts, it joins at once.
 //  2. Otherwise it probes the link. Probes grow until one is late, and a follower waits for the blocks that each delays.

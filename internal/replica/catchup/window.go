@@ -16,7 +16,7 @@ const (
 
 // creditWindow limits the bytes in transit to this node. After each full window of responses it
 // doubles, unless they took longer than before, which they do once the link, the peers or this
-// node's processor have no spare capacity. Then it halves (journal/catch-up-subscription.md).
+// node's processor have no spare capacity. Then it halves (journal/decisions/catch-up-subscription.md).
 type creditWindow struct {
 	bytes int
 	// baseResponseTime is the lowest median since the window was last at its minimum.

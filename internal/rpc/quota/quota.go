@@ -1,5 +1,5 @@
 // Package quota divides a node's CPU time, memory and connections among the clients of its HTTP
-// listeners. journal/api-budget.md has the reasons and the measurements.
+// listeners. journal/decisions/api-budget.md has the reasons and the measurements.
 package quota
 
 import "net/netip"

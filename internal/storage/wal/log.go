@@ -52,7 +52,7 @@ var (
 // The head file holds a header, the first batch and the size of the batch file, and is only ever
 // replaced atomically. The batch file holds one batch for each Sync, from the offset at which the
 // first batch ends. Rotate changes the salt, which invalidates those batches. Their disk blocks are
-// then overwritten in place, so a sync changes no metadata (journal/signing-state.md). Sync
+// then overwritten in place, so a sync changes no metadata (journal/decisions/signing-state.md). Sync
 //
 //  1. writes the batch at the end offset, in one call,
 //  2. calls fdatasync,

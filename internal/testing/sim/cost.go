@@ -32,7 +32,7 @@ type Costs struct {
 }
 
 // GetTestbedCosts returns the costs of five validators on a virtual machine with one core
-// (journal/simulator-costs.md).
+// (journal/decisions/simulator-costs.md).
 func GetTestbedCosts() Costs {
 	return Costs{
 		NodesPerCore: 5, MaxSlowdownPercent: 60,

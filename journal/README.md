@@ -1,0 +1,368 @@
+# Journal
+
+Each entry describes the code as it was when the entry was written. The [manual](../README.md#documentation) describes it today.
+
+## Decisions and measurements
+
+- [Proving an account without the blocks since the snapshot](decisions/account-proofs.md)
+- [The account store](decisions/account-store.md)
+- [Failed attempt: acknowledgments before each unit](decisions/acknowledged-units.md)
+- [The prefix of an address](decisions/address-prefix.md)
+- [Collection by the leader, or through aggregators](decisions/aggregation.md)
+- [One budget for the API](decisions/api-budget.md)
+- [Memory that no API limit counted](decisions/api-memory.md)
+- [The AVX2 verifier](decisions/avx2-verifier.md)
+- [Nodes could falsify a balance or omit history](decisions/balances-without-a-proof.md)
+- [2bb55a1 is the baseline](decisions/baseline.md)
+- [Old block files are migrated once, before the store opens](decisions/block-migration.md)
+- [Block time](decisions/block-time.md)
+- [Paying a CSV file, and load tests of a running network](decisions/bulk-payments.md)
+- [Full, half-aggregated or BLS signatures in bundles](decisions/bundle-signatures.md)
+- [Catch-up by subscription](decisions/catch-up-subscription.md)
+- [Catch-up and the block store](decisions/catch-up.md)
+- [The testbed's checker excused too much](decisions/checker-exemptions.md)
+- [Commands and errors that broke their documentation](decisions/client-contracts.md)
+- [A client that trusts no node](decisions/client-proofs.md)
+- [Closed inbound ports can interrupt finality](decisions/closed-inbound-ports.md)
+- [The coded broadcast format](decisions/coded-broadcast.md)
+- [Shared bodies and columns](decisions/columns.md)
+- [Congestion collapse](decisions/congestion.md)
+- [Connection load](decisions/connection-load.md)
+- [Events in, effects out, and what may leave the loop](decisions/core-effects.md)
+- [Two counts prove a history](decisions/counted-histories.md)
+- [CPU time per round](decisions/cpu-per-round.md)
+- [The lock did not protect the data](decisions/data-lock.md)
+- [When a node records evidence](decisions/deferred-evidence.md)
+- [Disk use passed the cap](decisions/disk-cap.md)
+- [Shard counts and relays](decisions/dissemination.md)
+- [Top-ups, provisional results and early proofs](decisions/earlier-results.md)
+- [Choosing entry nodes](decisions/entry-nodes.md)
+- [Proofs of expiry](decisions/expiry-proofs.md)
+- [An export retires its home, and each genesis is unique](decisions/export-and-genesis.md)
+- [The fixed cost of a round](decisions/fixed-round-cost.md)
+- [One requester and one send scheduler](decisions/flow-control.md)
+- [Fork admission under attack](decisions/fork-admission.md)
+- [Exporting a halted network into a new genesis](decisions/genesis-export.md)
+- [Wrong balances, dropped rows and octal numbers in a genesis](decisions/genesis-input.md)
+- [The health check failed on nodes that a restart cannot help](decisions/health-checks.md)
+- [What the testbed records, and what the checker can conclude](decisions/history-checker.md)
+- [Incomplete frames blocked the connections of honest validators](decisions/incomplete-frames.md)
+- [An independent check of the promises](decisions/independent-check.md)
+- [The initial design and the measurements behind it](decisions/initial-design.md)
+- [An observer of lagging validators was ready](decisions/lagging-peers.md)
+- [The tail of the latency](decisions/latency-tail.md)
+- [Leader scoring](decisions/leader-scoring.md)
+- [Leases in blocks](decisions/leases-in-blocks.md)
+- [An even and lower cost per block](decisions/ledger-cost.md)
+- [Four assumptions about libraries and system calls](decisions/library-assumptions.md)
+- [Link faults in the testbed](decisions/link-faults.md)
+- [Forwarding and block space](decisions/mempool.md)
+- [One collection for the tips of all validators](decisions/merged-tips.md)
+- [What a message costs, and the broadcast that follows from it](decisions/message-cost.md)
+- [Validators on narrow links did not vote, or kept returning to `catching_up`](decisions/narrow-links.md)
+- [What the redesign gained on real machines](decisions/network-results.md)
+- [A few observers took the read limit and all slots](decisions/observer-shares.md)
+- [A URL is not a node](decisions/one-call-per-read.md)
+- [One pacemaker](decisions/pacemaker.md)
+- [Equal payments got each other's results](decisions/payment-attribution.md)
+- [The peer send path](decisions/peer-send-path.md)
+- [Three ways around the pool's limits](decisions/pool-limits.md)
+- [The pool without nonces](decisions/pool-without-nonces.md)
+- [The portable verifier](decisions/portable-verifier.md)
+- [Refusals and nonces that a caller can act on](decisions/refusals.md)
+- [Second reading of the tests that bug fixes replaced](decisions/replaced-tests.md)
+- [The replay set](decisions/replay-set.md)
+- [Results before rules version 2](decisions/results-with-nonces.md)
+- [Resumption after a heal](decisions/resumption.md)
+- [Independent reviews](decisions/review.md)
+- [Alternatives to the round design](decisions/round-alternatives.md)
+- [The fixed cost of a round](decisions/round-cost.md)
+- [Where a round's time goes](decisions/round-latency.md)
+- [Full rounds against pipelined rounds](decisions/round-modes.md)
+- [The round on the testbed under rules version 2](decisions/round-timeline.md)
+- [Signature checks before or after the vote](decisions/signature-checks.md)
+- [An expiry file carries the sender's signature](decisions/signed-expiry-files.md)
+- [Who may sign: one state machine under leases](decisions/signing-state-machine.md)
+- [Signing state: truncation, start-up and abstention](decisions/signing-state.md)
+- [CPU costs in the simulator](decisions/simulator-costs.md)
+- [The simulator and what it found](decisions/simulator.md)
+- [Validators on slow links](decisions/slow-links.md)
+- [Small-order senders and the locked minimum balance](decisions/spending-rules.md)
+- [Which process of a key gets the validator connection](decisions/standby-connections.md)
+- [A wallet without state](decisions/stateless-wallet.md)
+- [Summit proofs, signed outcomes and ban credit](decisions/summit-proofs.md)
+- [A stall from a rise in link delay, and a backoff that outlasted it](decisions/timeout-floor.md)
+- [Proofs for chains of any length](decisions/tip-pages.md)
+- [The cost of a transfer at full load](decisions/transfer-cost.md)
+- [Two freshness mechanisms instead of seven](decisions/two-freshness-mechanisms.md)
+- [The vectorized Ed25519 verifier](decisions/vector-verifier.md)
+- [Charging peers for CPU time](decisions/work-budget.md)
+- [Requests for old payloads made the loop wait for the disk](decisions/work-on-the-loop.md)
+- [The worst attack without equivocation](decisions/worst-attack.md)
+
+## Bugs
+
+- [An abstaining copy kept a sole quorum from its peers](bugs/abstaining-copy-kept-the-connections.md)
+- [Account rows that were skipped as comments](bugs/account-list-comments.md)
+- [The ledger did not open under a limit on address space](bugs/address-space-limit.md)
+- [A block that an earlier release adopted was still executed](bugs/adopted-block-after-an-upgrade.md)
+- [An adopted block was served below a restored snapshot](bugs/adopted-block-before-a-gap.md)
+- [Later embedded frames made an adopted block look proven](bugs/adopted-block-with-later-frames.md)
+- [`history` timed out although its pages advanced](bugs/advancing-history-timed-out.md)
+- [An advertised name led peers to their own host](bugs/advertised-loopback-names.md)
+- [An advertised wildcard directed dials at a node's own host](bugs/advertised-mapped-wildcard.md)
+- [The advice after two exports paid twice](bugs/advice-after-two-exports.md)
+- [`verify` accepted a proof file with a false amount](bugs/ambiguous-json.md)
+- [Floods of refused calls and HTTP/2 control frames](bugs/api-floods.md)
+- [An archive's source could fill its log and memory](bugs/archive-source-filled-the-log.md)
+- [An archive followed the redirects of its source](bugs/archive-source-redirects.md)
+- [An archive that lost its configuration pruned its history](bugs/archive-without-configuration.md)
+- [The final audit stalled 300 validators on one machine](bugs/audit-on-one-disk.md)
+- [A voting node gave `no_quorum` for a balance](bugs/balance-error-named-the-wrong-cause.md)
+- [Stored blocks had no proof](bugs/blocks-without-proofs.md)
+- [The testbed's audit and the devnet failed on a node that was briefly unavailable](bugs/brief-unavailability-in-tools.md)
+- [A new observer rarely reached 50%](bugs/certificate-in-a-gap-starved-an-observer.md)
+- [A late upgrade deleted the certificate of the last blocks](bugs/certificate-only-segment.md)
+- [Over two sites, clients and observers did not reach 50%](bugs/certificates-over-several-sites.md)
+- [A `chown` after a crash counted as a copy](bugs/chown-counts-as-a-copy.md)
+- [A home that stopped cleanly during its registration counted as a crashed one](bugs/clean-stop-during-a-registration.md)
+- [Client and process tests that failed on a busy machine](bugs/client-and-process-tests-under-load.md)
+- [One validator made `verify.js` reject every proof](bugs/cofactored-signatures-in-javascript.md)
+- [Two faulty blocks suspended all backup leaders of a round](bugs/complaints-about-backup-leaders.md)
+- [The retry of an own final payment reported a conflict](bugs/conflict-of-a-later-nonce.md)
+- [Connection resets kept a moved home from starting](bugs/connection-resets-delay-a-moved-home.md)
+- [Connection resets keep a paused validator from signing](bugs/connection-resets-delay-a-paused-validator.md)
+- [The documents contradicted each other](bugs/contradictions-in-the-documents.md)
+- [A copy of an archive's files overwrote or hid final blocks](bugs/copied-block-files.md)
+- [Damage that a peer found in an old snapshot cost the whole ledger](bugs/damaged-superseded-file.md)
+- [Two tests had data races of their own](bugs/data-races-in-tests.md)
+- [A dead connection to a peer of the second version confirmed a start](bugs/dead-connection-confirmed-a-start.md)
+- [A devnet left its directory after SIGHUP](bugs/devnet-hangup.md)
+- [The dial timeout covered the name lookup](bugs/dial-timeout-and-dns.md)
+- [Validators that each lacked another block stalled](bugs/different-damaged-blocks.md)
+- [One node made a valid transfer end as `invalid_signature`](bugs/disproved-refusals.md)
+- [`TestLatency` crashed under the race detector](bugs/due-timers-in-synctest.md)
+- [`refused` beside `final` in one response](bugs/duplicates-in-a-request.md)
+- [A payload was taken for a frame of the block store](bugs/embedded-frames.md)
+- [Equal payments were still both reported as applied](bugs/equal-payments-without-a-proof.md)
+- [Blocks before a gap lost their proof after each start](bugs/evicted-certificate-before-a-gap.md)
+- [`transfer.js` hid a payment, or reported one payment four times](bugs/example-pays-twice.md)
+- [transfer.js repeated its previous payment](bugs/example-reuses-a-nonce.md)
+- [`export` advised repeating a complete import](bugs/export-advice-after-a-complete-import.md)
+- [`export` succeeded below an imported certificate](bugs/export-below-an-imported-certificate.md)
+- [`export` succeeded below imported blocks](bugs/export-below-imported-blocks.md)
+- [`export` disabled the verification of a later upgrade](bugs/export-ended-the-upgrade-verification.md)
+- [Export took empty data directories for a discarded signing state](bugs/export-from-empty-directories.md)
+- [`export` refused an intact log](bugs/export-refused-an-intact-log.md)
+- [`export` wrote old balances on a node with a high threshold](bugs/export-threshold.md)
+- [`export` took a missing log for a discarded one](bugs/export-with-a-missing-log.md)
+- [`export` accepted an older batch file of the same era](bugs/export-with-an-older-batch-file.md)
+- [`export` wrote old balances when the log was damaged or discarded](bugs/export-without-log.md)
+- [False attestations delay a resumption beyond 10 rounds](bugs/false-attestations-delay-a-resumption.md)
+- [An honest validator reported that it was banned](bugs/false-ban-in-the-status.md)
+- [One false height made `blocks` and `history` time out](bugs/false-height-exhausted-the-default-timeout.md)
+- [The only process with a key disconnected as a second home](bugs/false-second-home.md)
+- [The faucet exceeded its limits](bugs/faucet-limits.md)
+- [Two simulated faults took no effect](bugs/faults-without-effect.md)
+- [Gap fillers exhausted `MaxInFlight`](bugs/fillers-exhausted-max-in-flight.md)
+- [A node with an old disk said that the order ended early](bugs/final-height-of-an-old-disk.md)
+- [An address that accepted TCP hid the other addresses of a name](bugs/first-address-fails-the-handshake.md)
+- [One validator could exhaust the relay budgets of others](bugs/flood-exhausted-a-relay-budget.md)
+- [Floods that delay a resumption beyond 10 s](bugs/floods-and-resumption.md)
+- [The log of a validator that only followed the chain grew without bound](bugs/follower-log-grew.md)
+- [Formatting a key printed its seed](bugs/formatted-seed.md)
+- [A restarted node refused a transfer that a peer had forwarded first](bugs/forwarded-then-submitted.md)
+- [Forwards flooded a slow uplink](bugs/forwards-on-a-slow-uplink.md)
+- [A suspended attacker framed no relays](bugs/framed-relays-without-a-turn.md)
+- [After a full disk, a lower cap did not help](bugs/full-disk-start.md)
+- [A lower cap did not free a full disk with one segment of version 1](bugs/full-disk-with-one-old-segment.md)
+- [A hardware signer's payments were `unknown` for good after pruning](bugs/hardware-wallet-after-pruning.md)
+- [The end of a partition confirmed a superseded process](bugs/healed-partition-confirmed-a-start.md)
+- [A validator with over a third of the weight forked after a missed takeover](bugs/heavy-validator-misses-a-takeover.md)
+- [`history --to` failed because of entries above its range](bugs/history-above-its-range.md)
+- [A JSON poller credited deposits twice](bugs/history-entry-above-the-final-height.md)
+- [A history page never called the second archive](bugs/history-never-called-the-second-archive.md)
+- [Above 2^21 accounts, unproved balances and histories looked proved](bugs/history-of-a-large-ledger.md)
+- [A history page ended before its start](bugs/history-page-ended-before-its-start.md)
+- [Two homes that were restored together signed twice](bugs/homes-restored-together.md)
+- [The HTTP accept loop](bugs/http-accept-loop.md)
+- [A long idle round prolonged `no_quorum`](bugs/idle-round-after-a-stall.md)
+- [`transfer --nonce` ignored the record in the configuration directory](bugs/ignored-user-nonce-file.md)
+- [An import made adopted blocks permanent](bugs/import-kept-adopted-blocks.md)
+- [An import merged a certificate only at the second start](bugs/import-skipped-a-certificate.md)
+- [Imported blocks were not served without a live network](bugs/imported-blocks-were-not-served.md)
+- [A history was returned as complete but lacked final payments](bugs/incomplete-history.md)
+- [The fourth version's upgrade steps were incomplete](bugs/incomplete-upgrade-steps.md)
+- [An index build used up the descriptors, and a removed file stopped a node](bugs/index-descriptors.md)
+- [The index of adopted blocks outlived them](bugs/index-of-replaced-blocks.md)
+- [A second `init` undid `init --recover`](bugs/init-after-recovery.md)
+- [Neither home voted after an original resumed during a takeover](bugs/interrupted-takeover.md)
+- [An interrupted upgrade hid reported blocks](bugs/interrupted-upgrade-hid-blocks.md)
+- [Validators over 15 s behind a sole quorum reported current balances](bugs/lag-behind-a-sole-quorum.md)
+- [A follower counted part of its lag twice](bugs/lag-counted-twice.md)
+- [Three lagging nodes hid a final transfer](bugs/lagging-nodes-ended-a-lookup.md)
+- [An era's last block bypassed the payload limit](bugs/last-block-payload-limit.md)
+- [An archive that responded last hid deposits](bugs/late-archive-hid-deposits.md)
+- [A late proof made the client select an old state](bugs/late-proof-selected-an-old-state.md)
+- [Late resumptions at 300 validators](bugs/late-resumptions.md)
+- [A layered bomb cost some nodes twice as much as others](bugs/layered-bomb-pages.md)
+- [A rebuild of the ledger executed an adopted block](bugs/ledger-rebuild-executed-an-adopted-block.md)
+- [A damaged ledger waited for an operator, and damaged blocks for a reader](bugs/ledger-rebuild.md)
+- [Symbolic links split the record of a key's nonces](bugs/linked-nonce-files.md)
+- [A long idle round made healthy validators unready](bugs/long-idle-round-made-validators-unready.md)
+- [A look-up waited twice for a paused node](bugs/lookup-waited-twice.md)
+- [Lost and damaged blocks](bugs/lost-blocks.md)
+- [A lost `version1-reported` let a rebuild execute adopted blocks](bugs/lost-list-of-reported-blocks.md)
+- [A crash took the proofs of reported blocks](bugs/lost-proofs-of-reported-blocks.md)
+- [A copy never repeated a registration that a peer had lost](bugs/lost-registration-of-a-copy.md)
+- [A third of the weight without signing state, or banned, stalls the chain](bugs/lost-signing-state-stall.md)
+- [A second restart lowered the final height of a restored node](bugs/lost-threshold-after-a-restart.md)
+- [One lying node decided reads in a stall of 3 s](bugs/lying-node-in-a-short-stall.md)
+- [A restart on saturated cores exceeded 256 MiB](bugs/memory-of-a-replay.md)
+- [An index accepted a page of another file](bugs/misplaced-index-page.md)
+- [A resumption of 11 rounds after a missed summit](bugs/missed-summits.md)
+- [A resumed node gave `not_found` for a final transfer](bugs/negative-lookup-after-a-pause.md)
+- [A healthy node denied a transfer of one of its latest blocks](bugs/negative-results-during-execution.md)
+- [A validator returned to `no_quorum` just after a stall ended](bugs/no-quorum-after-a-stall-ends.md)
+- ["Not sent" was paid by the next command](bugs/nonce-file-write-failure.md)
+- [A paid transfer was not found after the validators first pruned](bugs/not-found-after-a-first-pruning.md)
+- [Observers flooded their own links after a stall](bugs/observer-forward-floods.md)
+- [Observers' wrong signatures blocked the loop](bugs/observer-forwards.md)
+- [An observer stayed with a minority partition for over 10 s](bugs/observer-in-a-minority-partition.md)
+- [A new observer started slowly in a partial upgrade](bugs/observer-in-a-partial-upgrade.md)
+- [An observer's metrics and status page misreported the validators](bugs/observer-metrics.md)
+- [A ready observer timed out every nonce read in a partial partition](bugs/observer-reads-in-a-partial-partition.md)
+- [Observers got wrong signatures checked without a penalty](bugs/observer-signatures-for-a-missing-nonce.md)
+- [A starting observer waited for validators that had restarted in a minority](bugs/observer-start-beside-a-restarted-minority.md)
+- [An observer became current slowly, or never](bugs/observer-start-in-a-stall.md)
+- [Paused validators took their observer out of service for 29 s](bugs/observer-with-paused-peers.md)
+- [Two observers with one key evicted each other](bugs/observers-with-one-key.md)
+- [An original registered with an obsolete acceptance, and was banned](bugs/obsolete-acceptance-of-a-registration.md)
+- [A spent balance at the current height](bugs/old-balance-at-a-new-height.md)
+- [A lagging node gave an old nonce as current](bugs/old-nonce-behind-a-slow-link.md)
+- [A reconnection of an old validator paused finality](bugs/old-peer-reconnection.md)
+- [A node gave an old state as current at the end of a short fault](bugs/old-state-after-a-short-fault.md)
+- [One lying node made reads fail that an honest node could prove](bugs/one-lying-node-of-two.md)
+- [One lying node held a client back](bugs/one-node-holds-a-client.md)
+- [An outage counted as a link that is too slow](bugs/outage-as-failed-trial.md)
+- [The fuzzer reported that a changed commit verifies](bugs/outdated-fuzz-corpus.md)
+- [Nodes of the previous release counted as faulty](bugs/outdated-nodes.md)
+- [A new payment took the id of the previous one](bugs/outdated-nonces.md)
+- [`transfer --nonce-file KEY` destroyed the key](bugs/overwritten-key.md)
+- [A second start forgot that the log was overwritten](bugs/overwritten-log-is-forgotten.md)
+- [A wallet took its own transfer for another program's](bugs/own-transfer-ended-a-run.md)
+- [Catch-up accepted padding and unsolicited failures](bugs/padded-and-unsolicited-responses.md)
+- [Stored blocks before a gap were reported as pruned](bugs/page-before-gap.md)
+- [Internal errors disclosed the home's path](bugs/paths-in-internal-errors.md)
+- [A pause stalled a line of validators](bugs/pause-stalled-a-line.md)
+- [One paused peer throttled a validator that is a quorum alone](bugs/paused-peer-delayed-every-drain.md)
+- [One paused peer interrupted the service of a validator on a narrow link](bugs/paused-peer-on-a-narrow-link.md)
+- [Each payment downloaded its block](bugs/payload-per-payment.md)
+- [One client ended the waits of others](bugs/pending-result-shares.md)
+- [A power loss after a move emptied the copied files](bugs/power-loss-after-a-move.md)
+- [One preempted request delayed the health probes for seconds](bugs/preempted-probe-delayed-the-next.md)
+- [Private proposals on narrow uplinks delay a resumption beyond 10 s](bugs/private-proposals-delay-a-resumption.md)
+- [A proof request called a stored block pruned](bugs/proof-beyond-a-gap.md)
+- [A node without a quorum denied the proof of a final transfer](bugs/proof-not-found-without-a-quorum.md)
+- [Readers above 33% stopped for good after a long outage](bugs/proofs-after-a-long-outage.md)
+- [A resend ended as `nonce_pruned` while the archive was still responding](bugs/pruned-nonce-beside-a-slow-archive.md)
+- [A start failed on space that it had just pruned](bugs/pruned-space-was-not-free-yet.md)
+- [A queued batch could penalize the next observer in its slot](bugs/queued-batch-of-a-closed-connection.md)
+- [`history --to` ignored its timeout, and a new stall left the output empty](bugs/range-timeouts.md)
+- [An observer skipped the read index after a finished upgrade](bugs/read-index-skipped-after-an-upgrade.md)
+- [With a read-only key directory, the retry of a paid transfer was `refused`](bugs/read-only-key-refused-a-paid-retry.md)
+- [Nodes that served without a quorum, or accepted transfers while behind](bugs/ready-without-a-quorum.md)
+- [A rebuild kept its validator stopped after the chain had resumed](bugs/rebuild-after-a-resumption.md)
+- [The rebuild of a ledger exceeded the disk cap](bugs/rebuild-beyond-the-cap.md)
+- [A rebuild replaced final blocks](bugs/rebuild-replaces-final-blocks.md)
+- [A rebuilt validator signed twice, or the rebuild never ended](bugs/rebuild-signs-twice.md)
+- [A rebuild refused without a direct link to every validator](bugs/rebuild-without-a-direct-link.md)
+- [A paid payment went from unknown to refused](bugs/refusal-after-acceptance.md)
+- [A node refused a transfer that it had forwarded, after a restore or a burst](bugs/refusals-after-a-lost-home.md)
+- [A restarted node refused transfers that it had taken or reported](bugs/refusals-after-a-restart.md)
+- [Two refused payments became one](bugs/refused-equal-payments.md)
+- [After one overload, the Go client resent a sender's transfers one at a time](bugs/refused-nonces-resent-singly.md)
+- [A validator that rejoined went back to the start of the era](bugs/rejoining-validator-went-back.md)
+- [Accepted transfers that reached no leader](bugs/relayed-entries.md)
+- [A start needed direct links](bugs/relayed-start-up.md)
+- [A repair deleted intact blocks that it could not verify yet](bugs/repair-keeps-unproven-frames.md)
+- [One client's copies of a transfer excluded the resends of all others](bugs/repeated-waiters-excluded-resends.md)
+- [A replaced nonce leaves unfunded transfers in the pool](bugs/replaced-nonce-backlog.md)
+- [An observer resumed 11 s after a heal](bugs/replaced-validators.md)
+- [A copy that restarted during its takeover stalled the chain](bugs/restart-during-a-takeover.md)
+- [A restart of a superseded home published its second signature](bugs/restart-of-a-superseded-home.md)
+- [A restart of a waiting moved home overtook its original](bugs/restart-of-a-waiting-moved-home.md)
+- [A restarted waiting home halts its original and abstains](bugs/restarted-waiting-home-halts-its-original.md)
+- [A restore hid the last reported block of a lost log](bugs/restore-after-a-lost-log.md)
+- [A restored home signed twice](bugs/restored-home-signs-twice.md)
+- [A node retracted final blocks after a restart or in catch-up](bugs/retracted-final-heights.md)
+- [`transfer --nonce` paid twice after an export](bugs/retry-after-an-export.md)
+- [The retry of a pruned payment never reached the archive](bugs/retry-never-reached-the-archive.md)
+- [A returned validator never learned the thresholds of its absence](bugs/returned-validator-missed-a-threshold.md)
+- [A returning peer let both homes of a sole quorum sign](bugs/returning-peer-released-both-homes.md)
+- [One start of the first release deleted the blocks of a migrated home](bugs/rollback-deletes-blocks.md)
+- [The repair of a file without a marker deleted intact blocks](bugs/salvaged-blocks-with-new-accounts.md)
+- [A second move during a takeover counted as a crash](bugs/second-move-during-a-takeover.md)
+- [A second move of a waiting home needed two confirmations](bugs/second-move-needed-two-confirmations.md)
+- [A superseded process published its second signature in proofs and evidence](bugs/second-signature-in-proofs.md)
+- [A second stop during a takeover leaves the key without a signer](bugs/second-stop-during-a-takeover.md)
+- [The second verification hid reported blocks](bugs/second-verification-hid-blocks.md)
+- [A nonce file of about 43 busy keys reached its size limit](bugs/shared-nonce-file-fills-up.md)
+- [A short deadline made the client return an old state](bugs/short-deadline-selected-an-old-state.md)
+- [Open calls ended as `canceled` at shutdown](bugs/shutdown-error.md)
+- [A reconnecting client used up the signature budget](bugs/signature-budget-per-address.md)
+- [An error of the signer left a nonce gap](bugs/signer-error-left-a-nonce-gap.md)
+- [One validator held a restarted validator's fetch at one unit per response](bugs/single-unit-responses.md)
+- [Slow accepts delayed the detection of a silent host](bugs/slow-accepts.md)
+- [A steady reader could not pass a full block](bugs/slow-api-readers.md)
+- [Peers that read slowly kept returning validators from catching up](bugs/slow-readers.md)
+- [A signer that failed slowly kept `Send` beyond its timeout](bugs/slow-signer-delayed-send.md)
+- [A slow external signer delays the payments behind a nonce gap](bugs/slow-signer-delays-fillers.md)
+- [A sole validator with slow syncs closed every round without a block](bugs/sole-leader-livelock.md)
+- [A sole quorum forked when its original resumed after a takeover](bugs/sole-quorum-beside-its-copy.md)
+- [A sole quorum finalizes alone after an abandoned takeover](bugs/sole-quorum-withholds-its-units.md)
+- [A sole validator did not name its missing block](bugs/sole-validator-missing-block.md)
+- [Stale or lying nodes decided reads](bugs/stale-and-lying-readers.md)
+- [An honest validator was paused for its backlog](bugs/stale-backlog.md)
+- [The index of a lost adopted block outlived an import](bugs/stale-index-after-an-import.md)
+- [The third version left an index of blocks that it had replaced](bugs/stale-index-of-the-third-version.md)
+- [`stale_nonce` for a transfer of an exported chain](bugs/stale-nonce-signature.md)
+- [A peer kept a request timeout high](bugs/stale-request-timeout.md)
+- [In a stall, a proved balance with a deadline of 10 s failed](bugs/stall-exhausted-the-balance-deadline.md)
+- [A star stayed slow after a stalled connection](bugs/star-stayed-slow-after-a-stall.md)
+- [Accepted settings gave false states](bugs/states-with-unusual-settings.md)
+- [The status did not name a block that all validators had pruned](bugs/status-omitted-a-pruned-block.md)
+- [Payments hung on a healthy network](bugs/stuck-payments.md)
+- [Commands reported success for a home that could not start](bugs/success-for-a-home-that-cannot-start.md)
+- [A superseded process did not halt after a checkpoint with its copy's signature](bugs/superseded-process-did-not-halt.md)
+- [A paused validator sent a conflicting unit after its copy took over](bugs/superseded-process-sends-units.md)
+- [Some tests had never been run without their fixes](bugs/tests-without-their-fixes.md)
+- [A wiped validator reported lower thresholds](bugs/threshold-of-a-wiped-validator.md)
+- [After a restart, every block had the threshold of the last certificate](bugs/thresholds-fell-after-restart.md)
+- [A node's `timeout` was reported as `unreachable`](bugs/timeout-reported-as-unreachable.md)
+- [Tests that depended on the machine's speed](bugs/timing-dependent-tests.md)
+- [Tests of the node, the API and the mesh that failed by chance](bugs/timing-in-node-api-and-mesh-tests.md)
+- [Accepted timing settings that crashed a node](bugs/timing-overflow.md)
+- [A validator that is a quorum alone throttled itself over a long round trip](bugs/transit-counted-as-backlog.md)
+- [`blocks` and `history` exited with 0 for a part of the range](bugs/truncated-ranges.md)
+- [Two homes with one key both signed](bugs/two-homes-with-one-key.md)
+- [Two more interruptions on a narrow link](bugs/two-late-followers-on-a-narrow-link.md)
+- [One open request blocked a wallet with an external signer](bugs/unbounded-height-query.md)
+- [The client passed on fields that it could have checked](bugs/unchecked-fields.md)
+- [A paid transfer was "not found", and a stored block "pruned"](bugs/unconfirmed-negatives.md)
+- [Transfers that lost their funds at an observer hardly became final](bugs/unfunded-backlog-at-an-observer.md)
+- [gRPC requests could have unknown fields](bugs/unknown-protobuf-fields.md)
+- [A resumed node gave `unknown_sender` for a funded account](bugs/unknown-sender-after-a-pause.md)
+- [`transfer --nonce` ignored an unreadable configuration directory](bugs/unreadable-user-nonce-file.md)
+- [A retry that no nonce file recorded paid twice after an export](bugs/unrecorded-retry-after-an-export.md)
+- [Two causes of failures in the mesh tests](bugs/unseeded-dial-order.md)
+- [New directories were not durable](bugs/unsynced-directories.md)
+- [An imported block file was checked only by its checksums](bugs/unverified-import.md)
+- [The upgrade refused undamaged homes or hid their blocks](bugs/upgrade-hid-uncertified-blocks.md)
+- [The verification of old block files ignored SIGTERM](bugs/upgrade-ignored-sigterm.md)
+- [A home of the previous release did not start on a full disk](bugs/upgrade-on-a-full-disk.md)
+- [The upgrade trusted adopted blocks without evidence](bugs/upgrade-trusted-blocks-without-evidence.md)
+- [An upgrade with a lost ledger hid intact blocks](bugs/upgrade-with-a-lost-ledger.md)
+- [A wallet failed every payment after an outage](bugs/wallet-deadlock-at-the-skip-limit.md)
+- [An observer never left a wrong advertised address](bugs/wrong-advertised-address.md)
+- [A zeroed batch file was trusted if the era began during a registration](bugs/zeroed-log-after-a-registration.md)

@@ -1,57 +1,0 @@
-# Validators on narrow links did not vote, or kept returning to `catching_up`
-
-The simulator showed it first ([slow-links.md](slow-links.md)), where the test had been limited to four passing seeds. An independent tester of client histories (a model) showed it on real processes:
-8 and 9 returns to `catching_up` in 150 s at 2 Mbit/s, and no vote on a link with 1.4 times the live traffic.
-
-| cause | fix |
-| --- | --- |
-| Beside the broadcasts, catch-up fetched every block that the core was fetching too, and the core repeated each payload request every 100 ms into a queue of a second. That was a livelock. | That mode only polls, and payload requests get the timeout of a page. |
-| Late responses to repeated polls were dropped, and a poll was dated from its first attempt. | Each response counts, with its own time. |
-| Subscriptions started, or got credit, behind a queue, so blocks arrived twice. | Neither happens on a full link. |
-| Service started and ended at the same lag, and a slow download could join without a probe. | Service starts at 1.5 s and ends at 4 s. The download's peak rate decides on the probe. |
-| A series of probes queued for up to 3 s, which was the remaining interruption. | A follower waits for its blocks between two probes. It sends the largest only if the one before had the same margin in proportion, and joins only at a lag under 1 s. |
-| The probe always required twice the broadcasts, and the blocks beside it counted against the link. | Those blocks count for it. After six failures 1.5 times suffices, and each postponed join doubles that count. |
-| A probe that ended while an era's last blocks were missing was never checked against its deadline. | Late responses do not count. |
-| A real link drops packets instead of delaying polls, which the simulator does not model. The source fell behind unnoticed and its blocks arrived twice, so real processes still had 7 returns. | After a failed probe on a slow link the validator only polls, with a range timeout of 3 s (`TestValidatorWhoseLinkFailedItsProbeOnlyPolls`). Three runs then had no return. |
-
-| runs of `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence` that fail | |
-| --- | --- |
-| Before | 8 of 36 |
-| The first four fixes | 2 and 3 of 72 |
-| Every validator waits between probes, with a credit for all other bytes. Not kept: service started 30 s later, and links that were too narrow passed. | 34 of 72 |
-| The first six fixes | 1 of 200 |
-| All fixes | 0 of 200 |
-
-The test runs its first values (1.65 Mbit/s, upgrade at 75 s) again, beside the eased ones. `TestLongValidatorReturnsOverASlowLink` covers real processes.
-On a real link with 1.4 times the live traffic, the validator now serves after about 22 s and votes after about 92 s.
-
-The cost: a validator that only polls gets blocks up to 0.4 s later. A link with 1.55 to 1.75 times the broadcasts now observes for over a minute before it votes. A link just at the lower threshold can join and fall behind, at intervals that double up to about 50 minutes.
-
-## Two tests that had been loosened
-
-`TestWindowFollowsTheCapacityOfTheLink` again requires three quarters of the bandwidth-delay product. A draining window was halved once more than necessary, and now shrinks by quarters.
-
-`TestValidatorJoinsALargeEraOverALongRoundTrip` required 1,500 blocks, so that the network signs more than a page of units per round trip. It had 1,344 in the commit that added it,
-because even a fault-free round of that scenario takes 42 ms. The test now also runs with faster links between the other validators, and requires 1,500 there.
-
-## A validator that is a quorum alone
-
-The same tester saw its peers reach under half of its height, behind an uplink of 3 Mbit/s at 3,000 transfers/s. The wait for confirmations is every other leader's backpressure, and this one had none.
-Waiting for votes would let any minority slow the chain, and slower rounds only enlarge the blocks. It now proposes empty blocks while the connections to all subscribed validators have a backlog,
-and at most 32 KiB for 3 s afterwards. Without that second limit, the first block took all waiting entries and the peers still fell behind.
-
-`TestValidatorThatIsAQuorumAloneDoesNotOutrunItsPeers` fails without the fix. On real processes the peers now vote, 15 blocks behind. No rule of validity, finality or signing changes.
-The cost: that network orders only what its uplink delivers, about 1,000 transfers/s. If all other validators stop reading, it orders 32 KiB every 3 s until their connections close.
-
-## Not fixed
-
-At 1.4 times the live traffic a validator votes after 90 s at the earliest (`TestKnownIssueProbeBackoffDelaysVotingOnANarrowLink`). With 0.4 of the traffic to spare, 10 s of missed blocks take about 25 s.
-The first six probes require twice the broadcasts and must fail, and their backoffs add 1 + 2 + 4 + 8 + 16 + 30 = 61 s. The next era starts up to 8 s later. In one run the join then failed.
-Lowering the requirement after four probes was tried and not kept. On real processes the validator spent 66 s instead of 30 s in `catching_up` and returned to it three times, and the narrow-link test failed.
-
-A restarted validator needed direct links to a quorum. That was [fixed later](relayed-start-up.md).
-
-## Failed attempt: a shorter backoff of the first probes
-
-With at most 2 s between the first six probes, the simulated validator voted after 53 to 64 s instead of 99 to 108 s. In the narrow-link test, 7 of 10 runs then failed:
-six because the validator had joined before the link was widened, and one because it left service after it had served. The earlier join trades service to clients for votes, so the change was not kept.

@@ -1,15 +1,0 @@
-# One paused peer interrupted the service of a validator on a narrow link
-
-**Found by** `TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence`, with seed 26 at 176dfab and seed 12 at f287f1f. It was first taken for a chance of the schedule.
-
-**Symptom.** A validator that follows certified blocks reports `catching_up` for about a second.
-
-**Cause.** In both traces a probe had delayed the blocks by over a second, and the next range went to a peer that was paused for 2 s.
-A range has a timeout of 3 s on a [narrow link](narrow-links.md), so the link stayed idle until the lag exceeded 4 s.
-
-**Fix.** At a lag of 2 s, the request for the next block also goes to a peer whose later poll had no delay, once it is older than 1 s and than a typical range. The first request keeps its timeout.
-A shorter timeout was not tried, because [its duplicates filled the link](slow-links.md).
-
-**Tests.** `TestWithheldRangeOnANarrowLinkIsRepeatedBeforeItsTimeout`. Both seeds pass with the fix at their commits.
-
-**Cost.** At most one duplicate per range. A real link that drops packets delays no poll, so a range that is merely slow can be duplicated there.
