@@ -164,6 +164,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The only process with a key disconnected as a second home](bugs/false-second-home.md)
 - [The faucet exceeded its limits](bugs/faucet-limits.md)
 - [Two simulated faults took no effect](bugs/faults-without-effect.md)
+- [An archive could not prove the blocks that it had fetched from another archive](bugs/filled-gap-without-a-certificate.md)
 - [Gap fillers exhausted `MaxInFlight`](bugs/fillers-exhausted-max-in-flight.md)
 - [A node with an old disk said that the order ended early](bugs/final-height-of-an-old-disk.md)
 - [An address that accepted TCP hid the other addresses of a name](bugs/first-address-fails-the-handshake.md)

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -98,8 +99,45 @@ func (b *backfillBatch) fetchPages(gap chain.HeightRange, source RecordSource) e
 		if err != nil {
 			return err
 		}
+		if size == 0 {
+			if err := b.fetchTopCertificates(source); err != nil {
+				// A stored block is not requested again, so it would never get its certificate.
+				b.records = nil
+				return err
+			}
+		}
 		size += received.size
 		gap.Last -= chain.Height(len(page.Records))
+	}
+	return nil
+}
+
+// fetchTopCertificates follows the first page of the batch, which has only its lowest certificate. Unless the store
+// has a certificate above that page, it adds the page's higher ones, without which the top blocks have no proof.
+func (b *backfillBatch) fetchTopCertificates(source RecordSource) error {
+	top := b.records[0].Commit.Height
+	if _, err := b.Store.FindCertificate(top+1, 1); err == nil || b.anchor != nil {
+		return nil
+	}
+	for len(b.certificates) != 0 && b.certificates[0].Commit.Height < top {
+		searched := chain.HeightRange{First: b.certificates[0].Commit.Height + 1, Last: top}
+		key := buildBackfillRequest(searched)
+		page, err := source(key.height, key.argument)
+		if err != nil {
+			return err
+		}
+		received, err := decodeRecordPage(b.Network, key, RecordPage{Certificate: page.Certificate})
+		if err != nil || received.certificate == nil {
+			return err
+		}
+		certificate := received.certificate
+		if height := certificate.Commit.Height; !(chain.HeightRanges{searched}).Contains(height) || certificate.Commit != b.records[top-height].Commit {
+			return nil
+		}
+		if _, err := certificate.Verify(b.Network, b.Verifier); err != nil {
+			return err
+		}
+		b.certificates = slices.Insert(b.certificates, 0, certificate)
 	}
 	return nil
 }
