@@ -295,6 +295,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A restart of a waiting moved home overtook its original](bugs/restart-of-a-waiting-moved-home.md)
 - [A restarted waiting home halts its original and abstains](bugs/restarted-waiting-home-halts-its-original.md)
 - [A restore hid the last reported block of a lost log](bugs/restore-after-a-lost-log.md)
+- [A restore among many silent peers never finished](bugs/restore-among-silent-peers.md)
 - [A restored home signed twice](bugs/restored-home-signs-twice.md)
 - [A node retracted final blocks after a restart or in catch-up](bugs/retracted-final-heights.md)
 - [`transfer --nonce` paid twice after an export](bugs/retry-after-an-export.md)

@@ -366,3 +366,6 @@ func (r *Requester[K]) RecordRefusals(now time.Duration, peer transport.PeerID, 
 		r.RecordRefusal(now, state.key, peer, retryAfter)
 	}
 }
+
+// ClearFailures restores the weight of peer and ends its backoff.
+func (r *Requester[K]) ClearFailures(peer transport.PeerID) { r.peers.resetBackoff(peer) }

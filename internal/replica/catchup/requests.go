@@ -251,6 +251,18 @@ func (c *Client) recordRefusal(key request, peer transport.PeerID, backoff time.
 	}
 }
 
+// clearRefusals restores the weight of the peers that have responded, since the requests now concern later heights than
+// those that they lacked. Otherwise peers that have pruned a height would be drawn less often than untried, silent ones.
+func (c *Client) clearRefusals() {
+	for index := range c.peers {
+		if c.peers[index].silentFrom == 0 {
+			for _, source := range c.listRequesters() {
+				source.ClearFailures(transport.PeerID(index))
+			}
+		}
+	}
+}
+
 // recordFailure counts a timeout, or a response without valid data.
 func (c *Client) recordFailure(failed request) {
 	switch {

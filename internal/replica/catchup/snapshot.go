@@ -64,6 +64,7 @@ func (c *Client) advanceSnapshot() error {
 		c.cancelRequests(queryBackfill)
 		c.clearQueue()
 		c.clearCurrency()
+		c.clearRefusals()
 		c.snapshot = new(c.latestSnapshot)
 		if c.DescribeObstacle() == "" {
 			c.config.Logger.Info("restoring a snapshot", "height", c.snapshot.SnapshotHeight)
@@ -72,6 +73,7 @@ func (c *Client) advanceSnapshot() error {
 	if latest := c.latestSnapshot; c.restorer == nil && latest.SnapshotHeight > c.snapshot.SnapshotHeight {
 		// Nothing is restored yet, and peers keep the later snapshot for longer.
 		c.cancelRequests(queryManifest)
+		c.clearRefusals()
 		c.snapshot = &latest
 	}
 	height := c.snapshot.SnapshotHeight
@@ -88,8 +90,7 @@ func (c *Client) advanceSnapshot() error {
 			reportedHeight = c.config.GetReportedHeight()
 		}
 		return c.executor.FinishRestore(restorer, reportedHeight)
-	case c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)) &&
-		(!c.hasHolder() || c.now > c.progressAt+holderTimeout):
+	case c.isSnapshotUnavailable():
 		// The peers, including the last one that served data, have probably moved on to a later snapshot.
 		c.cancelRequests(queryManifest, queryChunk, queryBackfill)
 		if c.restorer != nil {
@@ -119,6 +120,14 @@ func (c *Client) advanceSnapshot() error {
 		}
 	}
 	return nil
+}
+
+// isSnapshotUnavailable needs few failures for an obsolete snapshot, since no current peer keeps that.
+func (c *Client) isSnapshotUnavailable() bool {
+	if c.isSnapshotObsolete() {
+		return c.snapshotFailureCount >= min(maxBlockFailures, 2*len(c.peers))
+	}
+	return c.snapshotFailureCount >= min(maxSnapshotFailures, 2*len(c.peers)) && (!c.hasHolder() || c.now > c.progressAt+holderTimeout)
 }
 
 // getChunkBaseHeight returns the snapshot's own height, which requests whole chunks, if the ledger ends at an unanchored block.
