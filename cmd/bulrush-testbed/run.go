@@ -27,6 +27,7 @@ func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 	flags.IntVar(&scaling.Rate, "rate", 0, "sustained transfers per second; all rates scale in proportion")
 	flags.DurationVar(&scaling.Duration, "duration", 0, "measured time; the fault schedule scales in proportion")
 	flags.IntVar(&scaling.Accounts, "accounts", 0, "number of funded accounts (default the scenario's; a scaled run on one machine has at most one per transfer)")
+	flags.IntVar(&scaling.ValidatorCores, "validator-cores", 0, "cores that each validator has to itself in a run on one machine (default the scenario's)")
 	flags.Uint64Var(&added.seed, "seed", 0, "seed of the keys, the workload and the faults (default the scenario's)")
 	flags.BoolVar(&added.definition.Placement.EmulatesExternal, "emulate-external", false, "on several machines, let the hosts apply the external faults and site delays themselves")
 	return added
@@ -35,7 +36,7 @@ func addScenarioFlags(command *cobra.Command) *scenarioFlags {
 // loadDefinition reads the scenario file at path and combines it with the flags.
 func (f *scenarioFlags) loadDefinition(path string, isDistributed bool) (definition *runner.Definition, err error) {
 	definition = &f.definition
-	for _, name := range []string{"validators", "rate", "duration", "accounts"} {
+	for _, name := range []string{"validators", "rate", "duration", "accounts", "validator-cores"} {
 		if flag := f.command.Flag(name); flag.Changed && flag.Value.String() == flag.DefValue {
 			return nil, fmt.Errorf("--%s is %s, expected a positive value", name, flag.Value)
 		}

@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bulrush-network/bulrush/client"
@@ -109,18 +107,12 @@ func (g *Generator) SendTraffic(ctx context.Context) (Report, error) {
 	sendContext, cancel := context.WithTimeout(ctx, g.Duration+g.Options.Timeout)
 	defer cancel()
 	start := time.Now()
-	var nextIndex atomic.Int64
 	var open sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		open.Go(func() {
-			for index := int(nextIndex.Add(1) - 1); index < len(g.payments); index = int(nextIndex.Add(1) - 1) {
-				if !waitUntil(sendContext, start.Add(g.arrivalTimes[index])) {
-					return
-				}
-				g.sendPayment(sendContext, index, start, &open)
-			}
-		})
-	}
+	traffic.SendOpenLoop(sendContext, start, len(g.payments), func(index int) time.Duration { return g.arrivalTimes[index] }, func(first, end int) {
+		for index := first; index < end; index++ {
+			g.sendPayment(sendContext, index, start, &open)
+		}
+	})
 	open.Wait()
 	report := g.report
 	if unsentCount := report.Offered - len(g.sendLags); unsentCount > 0 {
@@ -132,17 +124,6 @@ func (g *Generator) SendTraffic(ctx context.Context) (Report, error) {
 		return report, errors.Join(fmt.Errorf("%d of %d transfers were not applied: %v", report.Offered-report.Applied, report.Offered, report.Failures), context.Cause(ctx))
 	}
 	return report, nil
-}
-
-// waitUntil reports whether ctx lasts until instant.
-func waitUntil(ctx context.Context, instant time.Time) bool {
-	if delay := time.Until(instant); delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // summarizeDurations extends samples to count with infinite ones.

@@ -1,8 +1,10 @@
 package load
 
 import (
+	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulrush-network/bulrush/client"
@@ -11,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
+	"github.com/bulrush-network/bulrush/internal/traffic"
 )
 
 const (
@@ -30,43 +33,55 @@ type generator struct {
 	// getBlockTime returns a recent certified block time without waiting.
 	getBlockTime func() time.Time
 	pending      sync.WaitGroup
-	// results and firstExpiries are indexed like the workload. An element belongs
-	// to the signer of its sender; that of results passes to the callback.
+	// results and firstExpiries are indexed like the workload. An element of results passes from its signer to the callback.
 	results       []record.Submission
-	firstExpiries []uint32
+	firstExpiries []atomic.Uint32
 
-	// lock guards the remaining fields.
-	lock          sync.Mutex
-	reasonCounts  map[string]int
-	highestHeight chain.Height
+	// lock guards reasonCounts.
+	lock         sync.Mutex
+	reasonCounts map[string]int
 }
 
 func newGenerator(run *record.Run, submit submitFunction, getBlockTime func() time.Time) *generator {
 	return &generator{
 		Run: run, submit: submit, getBlockTime: getBlockTime, reasonCounts: map[string]int{},
-		results: make([]record.Submission, run.Workload.Len()), firstExpiries: make([]uint32, run.Workload.Len()),
+		results: make([]record.Submission, run.Workload.Len()), firstExpiries: make([]atomic.Uint32, run.Workload.Len()),
 	}
 }
 
-// sendBatches signs and submits the transfers of a subset of the senders, in order.
-func (g *generator) sendBatches(batches <-chan []scheduledSubmission) {
-	for batch := range batches {
-		for _, submission := range batch {
-			if g.GetOffset() >= g.Plan.Duration+workload.SendGrace {
+// sendAll signs and submits each submission of clientIndex when it is due.
+func (g *generator) sendAll(ctx context.Context, clientIndex int) {
+	ctx, cancel := context.WithDeadline(ctx, g.Start.Add(g.Plan.Duration+workload.SendGrace))
+	defer cancel()
+	traffic.SendOpenLoop(ctx, g.Start, g.Workload.Len(), g.Workload.GetTime, func(first, end int) {
+		indexes, batch, blockTime := make([]int, 0, end-first), make([]workload.SignedSubmission, 0, end-first), g.getBlockTime()
+		for index := first; index < end; index++ {
+			submission := g.Workload.GetSubmission(index)
+			if workload.GetClientIndex(submission, g.Plan.ClientCount) != clientIndex {
 				continue
 			}
-			expiresAt := g.chooseExpiry(submission.Submission, g.getBlockTime())
-			g.firstExpiries[submission.index] = expiresAt
-			g.pending.Add(1)
-			g.sendTransfer(submission, expiresAt)
+			original := index
+			if submission.Kind == workload.KindReplay {
+				original = submission.Original
+			}
+			// A replay may be signed before its original.
+			g.firstExpiries[original].CompareAndSwap(0, g.chooseExpiry(submission, blockTime))
+			indexes, batch = append(indexes, index), append(batch, g.buildSubmission(original, submission, g.firstExpiries[original].Load()))
 		}
-	}
+		g.pending.Add(len(batch))
+		g.Book.SignTransfers(g.Network.ChainID, batch)
+		for position, index := range indexes {
+			g.sendTransfer(index, &batch[position].Transfer)
+		}
+	})
+}
+
+func (g *generator) buildSubmission(index int, submission workload.Submission, expiresAt uint32) workload.SignedSubmission {
+	return workload.SignedSubmission{Transfer: g.Book.BuildTransfer(submission, expiresAt), Index: index, SenderAccount: submission.Sender}
 }
 
 func (g *generator) chooseExpiry(submission workload.Submission, blockTime time.Time) uint32 {
 	switch {
-	case submission.Kind == workload.KindReplay:
-		return g.firstExpiries[submission.Original]
 	case submission.Kind != workload.KindMistimed:
 		return uint32(blockTime.Unix()) + uint32(g.Network.Parameters.GetExpiryWindowSeconds()/2)
 	case submission.IsEarly:
@@ -75,27 +90,31 @@ func (g *generator) chooseExpiry(submission workload.Submission, blockTime time.
 	return uint32(blockTime.Unix())
 }
 
-func (g *generator) sendTransfer(submission scheduledSubmission, expiresAt uint32) {
-	result := &g.results[submission.index]
-	result.Index, result.ExpiresAt = uint32(submission.index), expiresAt
-	signed := g.Book.BuildTransfer(submission.Submission, expiresAt)
-	signed.Sign(g.Network.ChainID, g.Book.GetSigner(submission.Sender))
-	now := g.GetOffset()
+func (g *generator) sendTransfer(index int, signed *transfer.Transfer) {
+	result, kind, now := &g.results[index], g.Workload.GetKind(index), g.GetOffset()
+	result.Index, result.ExpiresAt = uint32(index), uint32(signed.ExpiresAt)
 	options := client.SubmitOptions{Timeout: max(g.Plan.Duration+g.Plan.Drain-now, time.Millisecond)}
 	if g.Plan.Clients.OnRefusal == scenario.RefusalAbandon {
 		options.MaxRefusals = 1
 	}
-	if submission.Kind == workload.KindBadSignature {
-		signed.Signature[submission.index%len(signed.Signature)] ^= 1
+	if kind == workload.KindBadSignature {
+		signed.Signature[index%len(signed.Signature)] ^= 1
 	}
-	if !submission.Kind.MustBeOrdered() {
+	if !kind.MustBeOrdered() {
 		options.Timeout, options.MaxRefusals = min(options.Timeout, irregularTimeout), 1
 	}
 	if result.ResignCount == 0 {
-		result.SendMillis = g.getElapsedMillis(submission.index, now)
+		result.SendMillis = g.getElapsedMillis(index, now)
 	}
-	index := submission.index
-	g.submit(client.Transfer(signed), options, func(response client.Result) { g.handleResponse(index, &response) })
+	g.submit(client.Transfer(*signed), options, func(response client.Result) { g.handleResponse(index, &response) })
+}
+
+// findHighestHeight returns the highest height of a final result, once no submission is pending.
+func (g *generator) findHighestHeight() (highest chain.Height) {
+	for index := range g.results {
+		highest = max(highest, chain.Height(g.results[index].Height))
+	}
+	return highest
 }
 
 // getElapsedMillis returns the time from the scheduled time of submission index to now, rounded up.
@@ -113,22 +132,29 @@ func (g *generator) handleResponse(index int, response *client.Result) {
 			blockTime = response.Time
 		}
 		// The client's callbacks must not wait for a signature.
-		go g.sendTransfer(scheduledSubmission{submission, index}, g.chooseExpiry(submission, blockTime))
+		go func() {
+			batch := []workload.SignedSubmission{g.buildSubmission(index, submission, g.chooseExpiry(submission, blockTime))}
+			g.Book.SignTransfers(g.Network.ChainID, batch)
+			g.sendTransfer(index, &batch[0].Transfer)
+		}()
 		return
 	}
 	defer g.pending.Done()
 	result.EndMillis, result.Result = g.getElapsedMillis(index, g.GetOffset()), classifyResponse(response)
-	g.lock.Lock()
-	defer g.lock.Unlock()
 	if result.ResignCount != 0 {
-		g.reasonCounts["signed_again"] += int(result.ResignCount)
+		g.addReason("signed_again", int(result.ResignCount))
 	}
 	if result.Result != record.ResultFinal {
-		g.reasonCounts[string(response.Status)+"_"+string(response.Reason)]++
+		g.addReason(string(response.Status)+"_"+string(response.Reason), 1)
 		return
 	}
 	result.Outcome, result.Threshold, result.Height, result.Position = transfer.Outcome(response.Outcome), response.Threshold, uint32(response.Height), response.Index
-	g.highestHeight = max(g.highestHeight, response.Height)
+}
+
+func (g *generator) addReason(reason string, count int) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.reasonCounts[reason] += count
 }
 
 func classifyResponse(response *client.Result) record.Result {

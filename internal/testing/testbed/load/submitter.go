@@ -14,7 +14,7 @@ import (
 // submitter chooses entry nodes and resends as scenario.Clients.Entry says.
 type submitter struct {
 	settings scenario.Clients
-	// clients has one client of all validators for scenario.EntryFailover, and otherwise one per entry node.
+	// clients has settings.Instances clients of all validators for scenario.EntryFailover, and otherwise one per entry node.
 	clients []*client.Client
 	// timeSource is a client of all validators.
 	timeSource  *client.Client
@@ -28,7 +28,7 @@ func newSubmitter(run *record.Run, clientIndex int) (*submitter, error) {
 	var nodeLists [][]string
 	switch s.settings.Entry {
 	case scenario.EntryFailover:
-		nodeLists = [][]string{validatorURLs}
+		nodeLists = slices.Repeat([][]string{validatorURLs}, s.settings.Instances)
 	case scenario.EntryGateway:
 		// The nodes of the readers are honest, and free of faults where the scenario allows it.
 		gateway := run.Plan.ReaderList[clientIndex%len(run.Plan.ReaderList)].Node
@@ -58,7 +58,7 @@ func newSubmitter(run *record.Run, clientIndex int) (*submitter, error) {
 // submitTransfer is a submitFunction.
 func (s *submitter) submitTransfer(signed client.Transfer, options client.SubmitOptions, deliver func(client.Result)) {
 	if s.settings.Entry == scenario.EntryFailover {
-		s.clients[0].SubmitAsync(signed, options, deliver)
+		s.clients[int(signed.Sender[0])%len(s.clients)].SubmitAsync(signed, options, deliver)
 		return
 	}
 	deadline := time.Now().Add(options.Timeout)

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"time"
 )
@@ -68,7 +70,7 @@ func (s *supervisor) saveDiagnostics(ctx context.Context) {
 		saveAt(0, "/metrics", "start.prom", 0)
 	}
 	if isProfiled {
-		duration := max(time.Second, min(plan.Duration/3, maxProfileDuration))
+		duration := s.host.getProfileDuration()
 		saveAt(plan.Duration/2, fmt.Sprintf("/debug/pprof/profile?seconds=%d", duration/time.Second), "cpu.pprof", duration)
 		saveAt(0, "/debug/pprof/heap", "heap.pprof", 0)
 	}
@@ -79,8 +81,33 @@ func (s *supervisor) saveDiagnostics(ctx context.Context) {
 }
 
 func (s *supervisor) writeDiagnostic(suffix string, content []byte) error {
-	directory := filepath.Join(s.host.options.OutputDirectory, diagnosticsDirectory)
-	return errors.Join(os.MkdirAll(directory, 0o755), os.WriteFile(filepath.Join(directory, s.Name+"."+suffix), content, 0o644))
+	return s.host.writeDiagnostic(s.Name+"."+suffix, content)
+}
+
+func (h *host) getProfileDuration() time.Duration {
+	return max(time.Second, min(h.plan.Duration/3, maxProfileDuration))
+}
+
+// saveOwnProfile saves the CPU profile of the clients and the monitor, for the same period as those of the nodes.
+func (h *host) saveOwnProfile(ctx context.Context) {
+	if len(h.options.ProfiledNodes) == 0 || !h.waitUntil(ctx, h.plan.Duration/2) {
+		return
+	}
+	var profile bytes.Buffer
+	err := pprof.StartCPUProfile(&profile)
+	if err == nil {
+		h.waitUntil(ctx, h.getOffset()+h.getProfileDuration())
+		pprof.StopCPUProfile()
+		err = h.writeDiagnostic(fmt.Sprintf("host-%03d.cpu.pprof", h.options.HostIndex), profile.Bytes())
+	}
+	if err != nil {
+		h.printProgress("cannot save the testbed's profile: %v", err)
+	}
+}
+
+func (h *host) writeDiagnostic(name string, content []byte) error {
+	directory := filepath.Join(h.options.OutputDirectory, diagnosticsDirectory)
+	return errors.Join(os.MkdirAll(directory, 0o755), os.WriteFile(filepath.Join(directory, name), content, 0o644))
 }
 
 // saveLogs copies the logs to the output directory. It omits the middle of a log that exceeds its share.

@@ -150,6 +150,9 @@ func (h *host) prepareRun() error {
 	if err != nil {
 		return fmt.Errorf("prepare the genesis accounts: %w", err)
 	}
+	if err := h.assignCores(); err != nil {
+		return err
+	}
 	run, document, err := h.buildRun(accounts)
 	if err != nil {
 		return err
@@ -238,6 +241,7 @@ func (h *host) executeScenario(ctx context.Context) error {
 	}
 	nodeMonitor := monitor.Start(ctx, h.run, h.options.HostIndex, h.recorder)
 	schedules.Go(func() { h.runActions(ctx, record.NoNode, h.listLinkActions()) })
+	schedules.Go(func() { h.saveOwnProfile(ctx) })
 	for _, node := range h.nodes {
 		schedules.Go(func() { h.runActions(ctx, node.Index, node.listOutageActions()) })
 		schedules.Go(func() { node.saveDiagnostics(ctx) })

@@ -33,6 +33,8 @@ type supervisor struct {
 	*scenario.Node
 	host *host
 	home string
+	// coreList is the argument of taskset, or empty if the node may use every core.
+	coreList string
 	// current is the latest process, which may have exited.
 	current atomic.Pointer[process]
 }
@@ -72,7 +74,7 @@ func (s *supervisor) getLogPath() string { return filepath.Join(s.home, logFileN
 
 func (s *supervisor) buildCommand() *exec.Cmd {
 	if !s.Group.IsHostile() {
-		return exec.Command(s.host.options.NodeExecutable, "start", "--home", s.home, "--"+devnet.StopOnInputCloseFlag)
+		return s.newCommand(s.host.options.NodeExecutable, "start", "--home", s.home, "--"+devnet.StopOnInputCloseFlag)
 	}
 	arguments := []string{"attack", "--home", s.home, "--seed", strconv.FormatUint(s.host.plan.Seed, 10)}
 	for _, behavior := range s.Group.Behaviors {
@@ -86,7 +88,7 @@ func (s *supervisor) buildCommand() *exec.Cmd {
 			arguments = append(arguments, "--group-member", strconv.Itoa(node.Index))
 		}
 	}
-	return exec.Command(s.host.options.AttackExecutable, arguments...)
+	return s.newCommand(s.host.options.AttackExecutable, arguments...)
 }
 
 // startProcess starts the node. An exit that stopWithSignal did not cause is recorded as unexpected.

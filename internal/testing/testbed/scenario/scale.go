@@ -24,6 +24,8 @@ type Scaling struct {
 	Rate     int
 	Duration time.Duration
 	Accounts int
+	// ValidatorCores replaces hosts.cores_per_validator.
+	ValidatorCores int
 	// LimitAccounts lowers accounts.count to the number of submissions if Validators,
 	// Rate or Duration is set and Accounts is not, so that a small run starts quickly.
 	LimitAccounts bool
@@ -49,9 +51,12 @@ func (s *Scenario) Scale(scaling Scaling) error {
 	if scaling.Duration != 0 {
 		s.scaleTimes(scaling.Duration)
 	}
+	if scaling.ValidatorCores != 0 {
+		s.Hosts.CoresPerValidator = scaling.ValidatorCores
+	}
 	if scaling.Accounts != 0 {
 		s.Accounts.Count = scaling.Accounts
-	} else if scaling.LimitAccounts && scaling != (Scaling{LimitAccounts: true}) {
+	} else if scaling.LimitAccounts && scaling != (Scaling{LimitAccounts: true, ValidatorCores: scaling.ValidatorCores}) {
 		s.Accounts.Count = min(s.Accounts.Count, max(minScaledAccounts, s.CountSubmissions()))
 	}
 	if err := s.Validate(); err != nil {

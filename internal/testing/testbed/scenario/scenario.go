@@ -53,6 +53,8 @@ type Scenario struct {
 type Parameters struct {
 	EraRounds        chain.Round  `yaml:"era_rounds"`
 	SnapshotInterval chain.Height `yaml:"snapshot_interval"`
+	MaxPayloadBytes  uint32       `yaml:"max_payload_bytes"`
+	ReplayCapacity   uint32       `yaml:"replay_capacity"`
 }
 
 // HostLimits determines the hosts of a run on several machines.
@@ -60,6 +62,8 @@ type HostLimits struct {
 	ValidatorsPerHost int `yaml:"validators_per_host"`
 	AttackersPerHost  int `yaml:"attackers_per_host"`
 	ClientHosts       int `yaml:"client_hosts"`
+	// CoresPerValidator, unless 0, gives each validator of a run on one machine that many cores of its own.
+	CoresPerValidator int `yaml:"cores_per_validator"`
 }
 
 // RoundTrip is the round-trip time between two sites.
@@ -133,6 +137,8 @@ const (
 // Clients configures the load generator.
 type Clients struct {
 	Entry string `yaml:"entry"`
+	// Instances is the number of public clients among which a host divides its senders, if Entry is EntryFailover.
+	Instances int `yaml:"instances"`
 	// ResendTimeout ends one attempt, unless Entry is EntryFailover.
 	ResendTimeout time.Duration `yaml:"resend_timeout"`
 	// FanOut is the number of concurrent submissions of each transfer.
@@ -276,12 +282,12 @@ func Parse(encoded []byte) (*Scenario, error) {
 	defaults := chain.GetDefaultParameters()
 	scenario := &Scenario{
 		Seed: 1, WarmUp: 10 * time.Second, Drain: 20 * time.Second, DiskCap: 1 << 30, MemoryCap: 256 << 20,
-		Parameters: Parameters{EraRounds: defaults.EraRounds, SnapshotInterval: defaults.SnapshotInterval},
+		Parameters: Parameters{EraRounds: defaults.EraRounds, SnapshotInterval: defaults.SnapshotInterval, MaxPayloadBytes: defaults.MaxPayloadBytes, ReplayCapacity: defaults.ReplayCapacity},
 		Hosts:      HostLimits{ValidatorsPerHost: 5, AttackersPerHost: 5, ClientHosts: 1},
 		Sites:      []string{"main"},
 		Accounts:   Accounts{Count: 1_000_000, Skew: 1},
 		Clients: Clients{
-			Entry: EntryFailover, ResendTimeout: 2 * time.Second,
+			Entry: EntryFailover, Instances: 1, ResendTimeout: 2 * time.Second,
 			FanOut: 1, OnRefusal: RefusalRetry, RetryDelay: 250 * time.Millisecond,
 		},
 		Readers: []ReaderGroup{{Threshold: chain.NetworkThreshold, Count: 4}, {Threshold: 10, Count: 2}, {Threshold: 50, Count: 2}},
@@ -330,6 +336,7 @@ func (s *Scenario) normalizeFields() {
 func (s *Scenario) GetChainParameters() chain.Parameters {
 	parameters := chain.GetDefaultParameters()
 	parameters.EraRounds, parameters.SnapshotInterval = s.Parameters.EraRounds, s.Parameters.SnapshotInterval
+	parameters.MaxPayloadBytes, parameters.ReplayCapacity = s.Parameters.MaxPayloadBytes, s.Parameters.ReplayCapacity
 	return parameters
 }
 

@@ -61,6 +61,7 @@ func (s *Scenario) Validate() error {
 	requireRange(v, "hosts.validators_per_host", s.Hosts.ValidatorsPerHost, 1, chain.MaxValidators)
 	requireRange(v, "hosts.attackers_per_host", s.Hosts.AttackersPerHost, 1, chain.MaxValidators)
 	requireRange(v, "hosts.client_hosts", s.Hosts.ClientHosts, 1, 64)
+	requireRange(v, "hosts.cores_per_validator", s.Hosts.CoresPerValidator, 0, 1024)
 	requireRange(v, "accounts.count", s.Accounts.Count, MinAccounts, MaxAccounts)
 	requireRange(v, "accounts.skew", s.Accounts.Skew, 0, 2)
 	s.validateSites(v)
@@ -150,6 +151,7 @@ func (s *Scenario) validateClients(v *validation) {
 	}
 	entries := []string{EntryFailover, EntryGateway, EntryRandom}
 	v.requireCondition(slices.Contains(entries, s.Clients.Entry), "clients.entry is %.40q, expected one of %v", s.Clients.Entry, entries)
+	requireRange(v, "clients.instances", s.Clients.Instances, 1, 256)
 	requireRange(v, "clients.resend_timeout", s.Clients.ResendTimeout, time.Millisecond, time.Minute)
 	requireRange(v, "clients.fan_out", s.Clients.FanOut, 1, 8)
 	requireRange(v, "clients.retry_delay", s.Clients.RetryDelay, time.Millisecond, time.Minute)

@@ -10,8 +10,6 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
@@ -137,21 +135,6 @@ func (b *AddressBook) GetAddress(account int) chain.PublicKey {
 		return b.workload.GetNewAddress(account - len(b.addresses))
 	}
 	return b.addresses[account]
-}
-
-// accountSigner is a seed followed by its public key.
-type accountSigner [ed25519.PrivateKeySize]byte
-
-func (s *accountSigner) Sign(message []byte) chain.Signature {
-	return chain.Signature(ed25519.Sign(s[:], message))
-}
-
-// GetSigner returns the signer of a funded account. It signs like DeriveAccountKey,
-// but reuses the stored address, which saves two of three scalar multiplications for a key that signs once.
-func (b *AddressBook) GetSigner(account int) chain.Signer {
-	signer, seed := new(accountSigner), b.workload.deriveAccountSeed(account)
-	copy(signer[copy(signer[:], seed[:]):], b.addresses[account][:])
-	return signer
 }
 
 // BuildTransfer returns the unsigned transfer of submission.
