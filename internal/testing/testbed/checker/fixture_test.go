@@ -51,8 +51,8 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	run := recordtest.NewRun(t, fixtureScenario)
 	f := &fixture{Run: run, Host: &record.Host{ChainID: run.Network.ChainID}, balances: map[int]uint64{}, entryCounts: map[int]uint64{}}
-	for account, balance := range run.Workload.ListBalances() {
-		f.balances[account] = balance
+	for account := range run.Workload.AccountCount {
+		f.balances[account] = run.Workload.GetGenesisBalance(account)
 	}
 	var blockTimes []int64
 	for at := -run.Plan.WarmUp + blockInterval; at <= run.Plan.Duration; at += blockInterval {

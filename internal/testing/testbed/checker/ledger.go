@@ -11,26 +11,24 @@ type account struct{ balance, entryCount uint64 }
 // ledger is the checker's own model of the accounts, by workload account index. Every debit is
 // another account's credit, so nodes that agree with it keep the supply constant.
 type ledger struct {
-	funded []account
-	// created holds the treasury and the accounts that transfers created. They never send.
-	created    map[int]*account
+	workload *workload.Workload
+	// accounts holds the treasury, the accounts that transfers created, and the funded ones that were used.
+	accounts   map[int]*account
 	parameters chain.Parameters
 }
 
-func newLedger(balances []uint64, parameters chain.Parameters) *ledger {
-	l := &ledger{funded: make([]account, len(balances)), created: map[int]*account{workload.TreasuryAccount: {}}, parameters: parameters}
-	for index, balance := range balances {
-		l.funded[index].balance = balance
-	}
-	return l
+func newLedger(source *workload.Workload, parameters chain.Parameters) *ledger {
+	return &ledger{workload: source, accounts: map[int]*account{workload.TreasuryAccount: {}}, parameters: parameters}
 }
 
 // findAccount returns nil for an address without an account.
 func (l *ledger) findAccount(index int) *account {
-	if index >= 0 && index < len(l.funded) {
-		return &l.funded[index]
+	found := l.accounts[index]
+	if found == nil && index < l.workload.AccountCount {
+		found = &account{balance: l.workload.GetGenesisBalance(index)}
+		l.accounts[index] = found
 	}
-	return l.created[index]
+	return found
 }
 
 // executeTransfer returns the outcome that the rules require, or 0 if the sender cannot pay the fee.
@@ -41,7 +39,7 @@ func (l *ledger) executeTransfer(senderIndex, recipientIndex int, amount uint64)
 	}
 	sender.balance -= fee
 	sender.entryCount++
-	l.created[workload.TreasuryAccount].balance += fee
+	l.accounts[workload.TreasuryAccount].balance += fee
 	switch {
 	case amount > sender.balance:
 		return transfer.InsufficientFunds
@@ -49,7 +47,7 @@ func (l *ledger) executeTransfer(senderIndex, recipientIndex int, amount uint64)
 		return transfer.BelowMinimumBalance
 	case recipient == nil:
 		recipient = new(account)
-		l.created[recipientIndex] = recipient
+		l.accounts[recipientIndex] = recipient
 	}
 	if recipient != sender {
 		sender.balance -= amount
@@ -62,7 +60,7 @@ func (l *ledger) executeTransfer(senderIndex, recipientIndex int, amount uint64)
 // finishBlock counts the treasury's entry for the fees of a block of transferCount transfers.
 func (l *ledger) finishBlock(transferCount int) {
 	if transferCount != 0 && l.parameters.TransferFee != 0 {
-		l.created[workload.TreasuryAccount].entryCount++
+		l.accounts[workload.TreasuryAccount].entryCount++
 	}
 }
 

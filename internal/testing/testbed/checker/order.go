@@ -21,7 +21,7 @@ type accountReading struct {
 // replayOrder verifies the archive's hash chain and outcome roots, executes
 // every entry, and compares the accounts that nodes reported at each height.
 func (c *checker) replayOrder() {
-	c.ledger = newLedger(c.Workload.ListBalances(), c.Network.Parameters)
+	c.ledger = newLedger(c.Workload, c.Network.Parameters)
 	c.placements = make([]placement, c.Workload.Len())
 	c.wallet.payment, c.wallet.exists = c.Workload.FindWalletPayment()
 	readings := map[chain.Height][]accountReading{}

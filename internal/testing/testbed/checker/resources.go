@@ -61,13 +61,15 @@ func (s series) removeResets() {
 }
 
 type resourceSeries struct {
-	cpuSeconds, rssMiB, diskMiB, sentMbit, receivedMbit series
+	cpuSeconds, rssMiB, diskMiB, sentMbit, receivedMbit, majorFaults, diskReadMiB series
 }
 
 func newResourceSeries(node *nodeRecord) (r resourceSeries) {
 	for _, usage := range node.usage {
 		r.cpuSeconds = append(r.cpuSeconds, sample{usage.At, usage.CPUTime.Seconds()})
 		r.rssMiB = append(r.rssMiB, sample{usage.At, toMiB(usage.RSSBytes)})
+		r.majorFaults = append(r.majorFaults, sample{usage.At, float64(usage.MajorFaultCount)})
+		r.diskReadMiB = append(r.diskReadMiB, sample{usage.At, float64(usage.DiskReadBytes) / (1 << 20)})
 		if usage.DiskBytes != 0 {
 			r.diskMiB = append(r.diskMiB, sample{usage.At, toMiB(usage.DiskBytes)})
 		}
@@ -77,6 +79,8 @@ func newResourceSeries(node *nodeRecord) (r resourceSeries) {
 		r.receivedMbit = append(r.receivedMbit, sample{metrics.At, float64(metrics.ReceivedBytes) / megabitBytes})
 	}
 	r.cpuSeconds.removeResets()
+	r.majorFaults.removeResets()
+	r.diskReadMiB.removeResets()
 	r.sentMbit.removeResets()
 	r.receivedMbit.removeResets()
 	return r
@@ -86,11 +90,12 @@ func (r *resourceSeries) measurePeriod(from, to time.Duration) report.Resources 
 	return report.Resources{
 		CPUCores: r.cpuSeconds.getRate(from, to), RSSMiB: r.rssMiB.getPeak(from, to), DiskMiB: r.diskMiB.getPeak(from, to),
 		SentMbit: r.sentMbit.getRate(from, to), ReceivedMbit: r.receivedMbit.getRate(from, to),
+		MajorFaults: r.majorFaults.getRate(from, to), DiskReadMiB: r.diskReadMiB.getRate(from, to),
 	}
 }
 
-func listFields(r *report.Resources) [5]*float64 {
-	return [...]*float64{&r.CPUCores, &r.RSSMiB, &r.DiskMiB, &r.SentMbit, &r.ReceivedMbit}
+func listFields(r *report.Resources) [7]*float64 {
+	return [...]*float64{&r.CPUCores, &r.RSSMiB, &r.DiskMiB, &r.SentMbit, &r.ReceivedMbit, &r.MajorFaults, &r.DiskReadMiB}
 }
 
 func aggregateResources(nodes []resourceSeries, from, to time.Duration) (mean, peak report.Resources) {

@@ -120,6 +120,8 @@ type Usage struct {
 	DiskBytes uint64 `json:",omitempty"`
 	// CPUTime is the total of the current process. It decreases at a restart.
 	CPUTime time.Duration
+	// MajorFaultCount and DiskReadBytes are such totals too.
+	MajorFaultCount, DiskReadBytes uint64 `json:",omitempty"`
 }
 
 // Attack holds the totals of one hostile validator.

@@ -105,6 +105,8 @@ type Resources struct {
 	DiskMiB      float64 `json:"disk_mib"`
 	SentMbit     float64 `json:"sent_mbit_per_second"`
 	ReceivedMbit float64 `json:"received_mbit_per_second"`
+	MajorFaults  float64 `json:"major_faults_per_second"`
+	DiskReadMiB  float64 `json:"disk_read_mib_per_second"`
 }
 
 // Window is a reporting window of the scenario.

@@ -158,7 +158,7 @@ func PrepareAccounts(plan *scenario.Plan, cacheDirectory string) (workload.Accou
 	if err != nil {
 		return workload.AccountsFile{}, err
 	}
-	return workload.Accounts{Seed: plan.Seed, AccountCount: plan.Accounts.Count}.PrepareFile(absoluteDirectory)
+	return workload.New(plan.Scenario).PrepareFile(absoluteDirectory)
 }
 
 // GetDefaultCacheDirectory returns the per-user directory for genesis accounts.

@@ -11,9 +11,10 @@ import (
 
 const (
 	progressInterval = 5 * time.Second
-	// readyTimeout limits the start-up of a run on one machine.
-	readyTimeout  = 3 * time.Minute
-	readyInterval = 100 * time.Millisecond
+	// readyTimeout, plus readyTimePerAccount for each account, limits the start-up of a run on one machine.
+	readyTimeout        = 3 * time.Minute
+	readyTimePerAccount = 3 * time.Microsecond
+	readyInterval       = 100 * time.Millisecond
 )
 
 func (h *host) printProgress(format string, arguments ...any) {
@@ -39,7 +40,7 @@ func (h *host) waitUntilReady(ctx context.Context) error {
 		switch {
 		case err == nil:
 			readyCount++
-		case ctx.Err() != nil || time.Since(launchTime) > readyTimeout:
+		case ctx.Err() != nil || time.Since(launchTime) > readyTimeout+time.Duration(h.plan.Accounts.Count)*readyTimePerAccount:
 			return fmt.Errorf("%s is not ready after %v: %w", h.nodes[readyCount].Name, time.Since(launchTime).Round(time.Second), err)
 		default:
 			time.Sleep(readyInterval)

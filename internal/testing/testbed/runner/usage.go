@@ -62,8 +62,11 @@ func readUsage(source *process) (record.Usage, error) {
 		return record.Usage{}, err
 	}
 	fileBytes := max(status.RssFile+status.RssShmem, executableBytes)
+	// A kernel without I/O accounting reports no reads.
+	transferred, _ := entry.IO()
 	stat, err := entry.Stat()
 	return record.Usage{
+		MajorFaultCount: uint64(stat.MajFlt), DiskReadBytes: transferred.ReadBytes,
 		RSSBytes: status.RssAnon + executableBytes, MappedBytes: fileBytes - executableBytes,
 		CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)).Round(time.Millisecond),
 	}, err

@@ -18,7 +18,7 @@ const (
 	// MinAccounts is the lowest value of accounts.count.
 	MinAccounts = 100
 	// MaxAccounts is the highest value of accounts.count.
-	MaxAccounts = 50_000_000
+	MaxAccounts = 250_000_000
 	// MaxSubmissions limits the submissions of one run.
 	MaxSubmissions = 50_000_000
 	// MaxDuration limits the duration of one run.

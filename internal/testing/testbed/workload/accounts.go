@@ -3,18 +3,11 @@ package workload
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
-	"fmt"
-	"os"
-	"path/filepath"
-	"runtime"
-	"sync"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
-	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 	"github.com/bulrush-network/bulrush/internal/traffic"
 	"github.com/bulrush-network/bulrush/types"
 )
@@ -58,70 +51,35 @@ func DeriveNodeKey(seed uint64, nodeIndex int) *keys.PrivateKey {
 	return keys.FromSeed(deriveSeed(seed, "node", nodeIndex))
 }
 
-// ListBalances returns the genesis balance of every account.
-func (a Accounts) ListBalances() []uint64 {
-	balances := make([]uint64, a.AccountCount)
-	for rank := range balances {
-		balances[a.GetSenderAccount(rank)] = getGenesisBalance(rank)
-	}
-	return balances
+// GetGenesisBalance returns the balance of account at the genesis.
+func (w *Workload) GetGenesisBalance(account int) uint64 {
+	return getGenesisBalance((account*w.senderStrideInverse + w.AccountCount - 1) % w.AccountCount)
 }
 
 func getGenesisBalance(senderRank int) uint64 { return topBalance / uint64(senderRank+1) }
 
-// AccountsFile is a genesis accounts file in the cache.
-type AccountsFile struct {
-	Path    string
-	Summary genesis.AccountsSummary
-}
-
-// PrepareFile returns the accounts file from cacheDirectory, and first derives it
-// on all cores if it is missing.
-func (a Accounts) PrepareFile(cacheDirectory string) (AccountsFile, error) {
-	file := AccountsFile{Path: filepath.Join(cacheDirectory, fmt.Sprintf("accounts-v1-seed%d-count%d.bin", a.Seed, a.AccountCount))}
-	// The summary is written last, so it implies a complete file.
-	summaryPath := file.Path + ".json"
-	if encoded, err := os.ReadFile(summaryPath); err == nil && json.Unmarshal(encoded, &file.Summary) == nil {
-		if _, err := os.Stat(file.Path); err == nil {
-			return file, nil
-		}
-	}
-	if err := os.MkdirAll(cacheDirectory, 0o755); err != nil {
-		return file, err
-	}
-	balances := a.ListBalances()
-	accounts := make([]genesis.Account, a.AccountCount)
-	var workers sync.WaitGroup
-	workerCount := runtime.GOMAXPROCS(0)
-	for worker := range workerCount {
-		workers.Go(func() {
-			for account := worker * len(accounts) / workerCount; account < (worker+1)*len(accounts)/workerCount; account++ {
-				accounts[account] = genesis.Account{Address: a.DeriveAccountKey(account).GetPublicKey(), Balance: balances[account]}
-			}
-		})
-	}
-	workers.Wait()
-	var err error
-	if file.Summary, err = genesis.WriteAccounts(file.Path, genesis.StreamAccounts(accounts)); err != nil {
-		return file, err
-	}
-	return file, fileio.WriteJSON(summaryPath, file.Summary)
-}
-
-// AddressBook maps the account indexes of a workload to addresses.
+// AddressBook maps the account indexes of a workload to addresses. It holds only those with a key.
 type AddressBook struct {
-	workload  *Workload
-	addresses []chain.PublicKey
+	workload       *Workload
+	keyed          *keyedAccounts
+	keyedAddresses []chain.PublicKey
 }
 
 // LoadAddressBook reads the addresses of workload from file.
 func LoadAddressBook(workload *Workload, file AccountsFile) (*AddressBook, error) {
-	book := &AddressBook{workload: workload, addresses: make([]chain.PublicKey, 0, workload.AccountCount)}
+	if file.keyed != nil {
+		file = *file.keyed
+	}
+	return loadKeyedAddresses(workload, workload.findKeyedAccounts(), file)
+}
+
+func loadKeyedAddresses(workload *Workload, keyed *keyedAccounts, file AccountsFile) (*AddressBook, error) {
+	book := &AddressBook{workload: workload, keyed: keyed, keyedAddresses: make([]chain.PublicKey, 0, keyed.count)}
 	for account, err := range genesis.ReadAccounts(file.Path, file.Summary) {
 		if err != nil {
 			return nil, err
 		}
-		book.addresses = append(book.addresses, account.Address)
+		book.keyedAddresses = append(book.keyedAddresses, account.Address)
 	}
 	return book, nil
 }
@@ -131,10 +89,13 @@ func (b *AddressBook) GetAddress(account int) chain.PublicKey {
 	if account == TreasuryAccount {
 		return transfer.TreasuryAddress
 	}
-	if account >= len(b.addresses) {
-		return b.workload.GetNewAddress(account - len(b.addresses))
+	if account >= b.workload.AccountCount {
+		return b.workload.GetNewAddress(account - b.workload.AccountCount)
 	}
-	return b.addresses[account]
+	if position, isKeyed := b.keyed.findPosition(account); isKeyed {
+		return b.keyedAddresses[position]
+	}
+	return deriveSeed(b.workload.Seed, "recipient", account)
 }
 
 // BuildTransfer returns the unsigned transfer of submission.

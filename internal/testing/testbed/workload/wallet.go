@@ -1,16 +1,18 @@
 package workload
 
-import "slices"
-
 // FindWalletPayment returns the payment that the wallet client repeats. Its sender sends nothing else.
 // It scans the workload, and returns false if every account sends.
 func (w *Workload) FindWalletPayment() (payment Submission, exists bool) {
 	payment = Submission{Recipient: w.GetPayeeAccount(0), Amount: 1}
-	isUsed := make([]bool, w.AccountCount)
-	isUsed[payment.Recipient] = true
+	isUsed := map[int]bool{payment.Recipient: true}
 	for index := range w.Len() {
-		isUsed[w.GetSubmission(index).Sender] = true
+		// The search ends at or below w.Len()+1.
+		if sender := w.GetSubmission(index).Sender; sender <= w.Len()+1 {
+			isUsed[sender] = true
+		}
 	}
-	payment.Sender = slices.Index(isUsed, false)
-	return payment, payment.Sender >= 0
+	for isUsed[payment.Sender] {
+		payment.Sender++
+	}
+	return payment, payment.Sender < w.AccountCount
 }

@@ -8,6 +8,7 @@ package workload
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/big"
 	"math/rand/v2"
 	"sort"
 	"time"
@@ -100,6 +101,9 @@ type Workload struct {
 	kindLimits []uint64
 	// arrivalTimes has the scheduled time of each submission. It is nil if they are evenly spaced.
 	arrivalTimes []time.Duration
+	// senderStrideInverse is the inverse of senderStride modulo AccountCount.
+	senderStrideInverse int
+	keyedRankCount      int
 }
 
 // New returns the workload of a validated scenario.
@@ -107,12 +111,14 @@ func New(source *scenario.Scenario) *Workload {
 	count := source.Accounts.Count
 	workload := &Workload{
 		Accounts:       Accounts{Seed: source.Seed, AccountCount: count},
+		keyedRankCount: defaultKeyedRankCount,
 		segments:       source.ListRateSegments(),
 		senders:        traffic.NewZipfSampler(count-count/doubleSpenderDivisor, source.Accounts.Skew),
 		payees:         traffic.NewZipfSampler(count, source.Accounts.Skew),
 		minimumBalance: source.GetChainParameters().MinimumBalance,
 		fee:            source.GetChainParameters().TransferFee,
 	}
+	workload.senderStrideInverse = int(new(big.Int).ModInverse(big.NewInt(senderStride), big.NewInt(int64(count))).Int64())
 	limit := uint64(0)
 	for _, percentage := range source.Clients.Misbehavior.ListPercentages() {
 		limit += uint64(percentage * (1 << 32) / 100)

@@ -50,12 +50,12 @@ func TestGuessIndexInvertsEverySubmission(t *testing.T) {
 
 func TestSendersFollowZipfAndCanPay(t *testing.T) {
 	workload := newTestWorkload(t)
-	balances, counts := workload.ListBalances(), map[int]float64{}
+	counts := map[int]float64{}
 	for index := range workload.Len() {
 		submission := workload.GetSubmission(index)
 		counts[submission.Sender]++
-		if canPay := submission.Amount <= balances[submission.Sender]; canPay == (submission.Kind == KindOverdraft) {
-			t.Fatalf("submission %d (%s) has amount %d and its sender has %d", index, submission.Kind, submission.Amount, balances[submission.Sender])
+		if canPay := submission.Amount <= workload.GetGenesisBalance(submission.Sender); canPay == (submission.Kind == KindOverdraft) {
+			t.Fatalf("submission %d (%s) has amount %d and its sender has %d", index, submission.Kind, submission.Amount, workload.GetGenesisBalance(submission.Sender))
 		}
 	}
 	harmonicSum := math.Log(99_000) + 0.5772
