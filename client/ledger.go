@@ -28,8 +28,10 @@ type Commit struct {
 	IsExtended bool
 	// Time is that of the block.
 	Time Timestamp
-	// NextValidatorsHash identifies the validator set that orders the next block.
-	NextValidatorsHash Hash
+	// Epoch is that of the block.
+	Epoch Epoch
+	// NextEpochHash identifies the validators and parameters of the next block.
+	NextEpochHash Hash
 	// StateRoot covers every account after the block. Package accountproof defines it.
 	StateRoot Hash
 	// SealEndTime is the expiry, in Unix seconds, of the first transfer key that is not sealed.

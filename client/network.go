@@ -56,6 +56,12 @@ type Parameters struct {
 	ExpiryWindowSeconds uint32 `json:"expiry_window_seconds,omitempty"`
 	// ReplayCapacity limits the ordered transfers that have not expired. Zero means 4,194,304.
 	ReplayCapacity uint32 `json:"replay_capacity,omitempty"`
+	// ChurnPercent limits the weight that may join, and that may leave, in ChurnPeriodSeconds. Zero means 15.
+	ChurnPercent uint32 `json:"churn_percent,omitempty"`
+	// ChurnPeriodSeconds is the period of that limit. Zero means one day.
+	ChurnPeriodSeconds uint32 `json:"churn_period_seconds,omitempty"`
+	// TrustPeriodSeconds is the time for which a verifier trusts a validator set after it was last current. Zero means 30 days.
+	TrustPeriodSeconds uint32 `json:"trust_period_seconds,omitempty"`
 }
 
 // GetExpiryWindow returns the length of the period before its expiry in which a transfer can execute.

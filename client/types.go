@@ -18,6 +18,8 @@ type (
 	Height = types.Height
 	// Era numbers the consensus instances from 0.
 	Era = types.Era
+	// Epoch numbers the runs of eras with one validator set and one set of parameters, from 0.
+	Epoch = types.Epoch
 	// Round numbers the rounds of one era from 0.
 	Round = types.Round
 	// ValidatorIndex is a validator's index in the genesis file.

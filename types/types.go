@@ -14,12 +14,14 @@ type (
 	PublicKey [32]byte
 	// Signature is an Ed25519 signature. Its text form is hex.
 	Signature [64]byte
-	// ValidatorIndex is a validator's position in the genesis file.
+	// ValidatorIndex is a validator's position in the set of one epoch.
 	ValidatorIndex uint16
 	// Weight is voting weight.
 	Weight uint64
 	// Era numbers the Highway instances from 0.
 	Era uint64
+	// Epoch numbers the runs of eras with one validator set and one set of parameters, from 0.
+	Epoch uint32
 	// Round numbers the rounds of one era from 0.
 	Round uint32
 	// Height numbers the blocks across eras. The genesis block has height 0.

@@ -11,7 +11,7 @@ const (
 	// MinCommitSize is the size of an encoded Commit of rules versions 0 and 1.
 	MinCommitSize = 8 + 3*32 + 4 + 8 + 32
 	// MaxCommitSize is the size of an encoded Commit from rules version 2 on.
-	MaxCommitSize = MinCommitSize + 2*8 + 4*32
+	MaxCommitSize = MinCommitSize + 2*8 + 4 + 4*32
 	// extendedFlag is set in the encoded outcome count of a commit with IsExtended.
 	extendedFlag = 1 << 31
 )
@@ -35,8 +35,10 @@ type Commit struct {
 	IsExtended bool
 	// Time is that of the block.
 	Time Timestamp
-	// NextValidatorsHash is ValidatorSet.Hash of the set that orders the next block.
-	NextValidatorsHash Hash
+	// Epoch is that of the block.
+	Epoch Epoch
+	// NextEpochHash is Network.GetEpochHash of the epoch of the next block.
+	NextEpochHash Hash
 	// StateRoot covers every account after the block. Package accountproof defines it.
 	StateRoot Hash
 	// SealEndTime, in Unix seconds, and SealEndID are the first transfer key that is not sealed.
@@ -53,7 +55,7 @@ func (n *Network) BeginCommit(parent *Commit, block *Block) Commit {
 		SnapshotHeight: parent.SnapshotHeight, SnapshotRoot: parent.SnapshotRoot,
 	}
 	if block.Rules >= RulesVersion2 {
-		commit.IsExtended, commit.Time, commit.NextValidatorsHash = true, block.Time, n.Validators.Hash
+		commit.IsExtended, commit.Time, commit.Epoch, commit.NextEpochHash = true, block.Time, n.Epoch, n.GetEpochHash()
 	}
 	return commit
 }
@@ -82,8 +84,8 @@ func (c *Commit) Append(buffer []byte) []byte {
 	if !c.IsExtended {
 		return buffer
 	}
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(c.Time))
-	buffer = append(append(buffer, c.NextValidatorsHash[:]...), c.StateRoot[:]...)
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(c.Time)), uint32(c.Epoch))
+	buffer = append(append(buffer, c.NextEpochHash[:]...), c.StateRoot[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, c.SealEndTime)
 	return append(append(buffer, c.SealEndID[:]...), c.SealRoot[:]...)
 }
@@ -97,8 +99,8 @@ func ReadCommit(reader *codec.Reader) Commit {
 	}
 	if commit.OutcomeCount&extendedFlag != 0 {
 		commit.OutcomeCount &^= extendedFlag
-		commit.IsExtended, commit.Time, commit.NextValidatorsHash = true, readTimestamp(reader), ReadHash(reader)
-		commit.StateRoot = ReadHash(reader)
+		commit.IsExtended, commit.Time, commit.Epoch = true, readTimestamp(reader), Epoch(reader.ReadUint32())
+		commit.NextEpochHash, commit.StateRoot = ReadHash(reader), ReadHash(reader)
 		commit.SealEndTime, commit.SealEndID, commit.SealRoot = reader.ReadUint64(), ReadHash(reader), ReadHash(reader)
 	}
 	return commit

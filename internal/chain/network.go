@@ -9,7 +9,7 @@ import (
 // and era changes. Every quorum certificate reaches it.
 const NetworkThreshold Percent = 33
 
-// Parameters are the protocol constants fixed at genesis.
+// Parameters are the protocol constants of one epoch.
 type Parameters struct {
 	// EraRounds is the first round whose block ends the era.
 	EraRounds Round `json:"era_rounds"`
@@ -30,12 +30,22 @@ type Parameters struct {
 	// ExpiryWindowSeconds and ReplayCapacity are zero in a genesis of an earlier release. Use their getters.
 	ExpiryWindowSeconds uint32 `json:"expiry_window_seconds,omitempty"`
 	ReplayCapacity      uint32 `json:"replay_capacity,omitempty"`
+	// ChurnPercent limits the weight that may join, and that may leave, in ChurnPeriodSeconds. Zero means 15.
+	ChurnPercent uint32 `json:"churn_percent,omitempty"`
+	// ChurnPeriodSeconds is the period of that limit. Zero means one day.
+	ChurnPeriodSeconds uint32 `json:"churn_period_seconds,omitempty"`
+	// TrustPeriodSeconds is the time for which a verifier trusts a validator set after it was last current. Zero means 30 days.
+	TrustPeriodSeconds uint32 `json:"trust_period_seconds,omitempty"`
 }
 
 const (
 	defaultExpiryWindowSeconds = 60
 	// defaultReplayCapacity covers 65,000 transfers a second that all have the longest expiry.
 	defaultReplayCapacity = 1 << 22
+	// defaultChurnPercent lets one change replace 40 keys of 300.
+	defaultChurnPercent       = 15
+	defaultChurnPeriodSeconds = 24 * 3600
+	defaultTrustPeriodSeconds = 30 * 24 * 3600
 )
 
 // GetExpiryWindowSeconds returns the length of the period in which a transfer can execute. It ends at the transfer's expiry.
@@ -46,6 +56,21 @@ func (p Parameters) GetExpiryWindowSeconds() uint64 {
 // GetReplayCapacity returns the greatest number of transfer ids in the replay set.
 func (p Parameters) GetReplayCapacity() int {
 	return int(cmp.Or(p.ReplayCapacity, defaultReplayCapacity))
+}
+
+// GetChurnPercent returns ChurnPercent or its default.
+func (p Parameters) GetChurnPercent() uint64 {
+	return uint64(cmp.Or(p.ChurnPercent, defaultChurnPercent))
+}
+
+// GetChurnPeriodSeconds returns ChurnPeriodSeconds or its default.
+func (p Parameters) GetChurnPeriodSeconds() uint64 {
+	return uint64(cmp.Or(p.ChurnPeriodSeconds, defaultChurnPeriodSeconds))
+}
+
+// GetTrustPeriodSeconds returns TrustPeriodSeconds or its default.
+func (p Parameters) GetTrustPeriodSeconds() uint64 {
+	return uint64(cmp.Or(p.TrustPeriodSeconds, defaultTrustPeriodSeconds))
 }
 
 // MaxPayloadLimit is the highest value of Parameters.MaxPayloadBytes.
@@ -75,6 +100,7 @@ func (p Parameters) Validate() error {
 		{"transfer_fee", p.TransferFee, 0, 1 << 32},
 		{"expiry_window_seconds", p.GetExpiryWindowSeconds(), 2, 3600},
 		{"replay_capacity", uint64(p.GetReplayCapacity()), 16, 1 << 28},
+		{"churn_percent", p.GetChurnPercent(), 1, 100},
 	} {
 		if field.value < field.minimum || field.value > field.maximum {
 			return fmt.Errorf("parameter %s is %d, expected %d to %d", field.name, field.value, field.minimum, field.maximum)
@@ -83,7 +109,7 @@ func (p Parameters) Validate() error {
 	return nil
 }
 
-// Network is what every node and client derives from the genesis file.
+// Network describes one epoch of a chain. The genesis file defines epoch 0, and package membership derives the others.
 type Network struct {
 	// ChainID is the hash of the genesis and the id of the block at height 0.
 	ChainID    Hash
@@ -91,7 +117,22 @@ type Network struct {
 	Parameters Parameters
 	// PredecessorChainID is the chain whose export has the genesis accounts, or zero.
 	PredecessorChainID Hash
+
+	// The following fields are zero in epoch 0.
+
+	Epoch Epoch
+	// EpochHash covers this epoch and all earlier ones.
+	EpochHash   Hash
+	FirstEra    Era
+	FirstHeight Height
+	// StartTime is that of the previous epoch's last block.
+	StartTime Timestamp
+	// IsHalted is set if governance has ended the chain, so that the epoch has no blocks.
+	IsHalted bool
 }
+
+// GetEpochHash returns EpochHash, or the chain id in epoch 0.
+func (n *Network) GetEpochHash() Hash { return cmp.Or(n.EpochHash, n.ChainID) }
 
 // FinalHeights holds, at index t, the highest block that is final at t percent.
 // It does not increase with t. Index 0 equals index 1.

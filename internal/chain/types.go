@@ -18,12 +18,14 @@ type (
 	PublicKey = types.PublicKey
 	// Signature is an Ed25519 signature.
 	Signature = types.Signature
-	// ValidatorIndex is a validator's position in the genesis file.
+	// ValidatorIndex is a validator's position in the set of one epoch.
 	ValidatorIndex = types.ValidatorIndex
 	// Weight is voting weight.
 	Weight = types.Weight
 	// Era numbers the Highway instances from 0.
 	Era = types.Era
+	// Epoch numbers the runs of eras with one validator set and one set of parameters, from 0.
+	Epoch = types.Epoch
 	// Round numbers the rounds of one era from 0.
 	Round = types.Round
 	// Height numbers the blocks across eras. The genesis block has height 0.
@@ -70,6 +72,9 @@ const (
 	DomainLeaseRequest
 	DomainLeases
 	DomainValidatorSet
+	DomainChange
+	DomainEpoch
+	DomainAddressRecord
 )
 
 // The domains of package freshness.

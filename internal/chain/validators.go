@@ -14,7 +14,7 @@ const (
 	MaxTotalWeight Weight = 1 << 48
 )
 
-// ValidatorSet holds the keys and weights fixed at genesis.
+// ValidatorSet holds the keys and weights of one epoch.
 type ValidatorSet struct {
 	Keys        []PublicKey
 	Weights     []Weight
@@ -67,6 +67,11 @@ func (s *ValidatorSet) ReadIndex(reader *codec.Reader) ValidatorIndex {
 
 // IsQuorum reports whether weight is more than two-thirds of the total.
 func (s *ValidatorSet) IsQuorum(weight Weight) bool { return 3*weight > 2*s.TotalWeight }
+
+// GetSupermajority returns five-sixths of unbannedWeight, and at least a quorum. It activates rules versions and adopts governance keys.
+func (s *ValidatorSet) GetSupermajority(unbannedWeight Weight) Weight {
+	return max((5*unbannedWeight+5)/6, 2*s.TotalWeight/3+1)
+}
 
 // ExceedsOneThird reports whether weight is more than one-third of the total.
 func (s *ValidatorSet) ExceedsOneThird(weight Weight) bool { return 3*weight > s.TotalWeight }

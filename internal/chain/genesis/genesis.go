@@ -5,6 +5,7 @@ package genesis
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
@@ -26,13 +28,10 @@ const (
 	// AccountsFileName is the name of the accounts file, beside the genesis document.
 	AccountsFileName = "accounts.bin"
 	// MaxAddressLength limits the length of a host:port address.
-	MaxAddressLength = 255
+	MaxAddressLength = membership.MaxAddressLength
 )
 
-var (
-	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
-	hostPattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]*)$`)
-)
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]*)$`)
 
 // Validator is one entry of the validator set.
 type Validator struct {
@@ -41,6 +40,8 @@ type Validator struct {
 	Weight chain.Weight    `json:"weight"`
 	// Address is the initial host:port for peers. The chain id does not cover it.
 	Address string `json:"address"`
+	// OperatorKey can rotate Key or leave. It is optional.
+	OperatorKey chain.PublicKey `json:"operator_key,omitzero"`
 }
 
 // Document is the content of genesis.json.
@@ -50,6 +51,8 @@ type Document struct {
 	Parameters    chain.Parameters `json:"parameters"`
 	Accounts      AccountsSummary  `json:"accounts"`
 	Validators    []Validator      `json:"validators"`
+	// Governance is zero in a genesis of an earlier release. Its validators can adopt governance keys later.
+	Governance membership.Governance `json:"governance,omitzero"`
 	// PredecessorChainID is the chain whose export has the accounts, or zero. The chain id
 	// does not cover it, so it can be added to the genesis of a running chain.
 	PredecessorChainID chain.Hash `json:"predecessor_chain_id,omitzero"`
@@ -66,6 +69,8 @@ const (
 	saltTag = 0x40 + iota
 	predecessorCommitTag
 	predecessorSealRootTag
+	governanceTag
+	operatorKeyTag
 )
 
 // New returns a document of the current format version. BuildNetwork and Save validate it.
@@ -131,6 +136,15 @@ func (d *Document) BuildNetwork() (*chain.Network, error) {
 	return &chain.Network{ChainID: d.computeChainID(), Validators: validators, Parameters: d.Parameters, PredecessorChainID: d.PredecessorChainID}, nil
 }
 
+// BuildState returns the membership of epoch 0. network is the result of BuildNetwork.
+func (d *Document) BuildState(network *chain.Network) *membership.State {
+	members := make([]membership.Member, len(d.Validators))
+	for index, validator := range d.Validators {
+		members[index] = membership.Member{Name: validator.Name, OperatorKey: validator.OperatorKey, Address: validator.Address}
+	}
+	return membership.NewGenesisState(network, members, d.Governance)
+}
+
 // validateDefinition checks every field but Accounts.
 func (d *Document) validateDefinition() (*chain.ValidatorSet, error) {
 	if err := checkFormatVersion(d.FormatVersion); err != nil {
@@ -141,6 +155,11 @@ func (d *Document) validateDefinition() (*chain.ValidatorSet, error) {
 	}
 	if err := d.Parameters.Validate(); err != nil {
 		return nil, err
+	}
+	if !d.Governance.IsZero() {
+		if err := d.Governance.Validate(); err != nil {
+			return nil, fmt.Errorf("governance: %w", err)
+		}
 	}
 	return buildValidatorSet(d.Validators)
 }
@@ -186,6 +205,13 @@ func (v Validator) validateFields() error {
 	if err := sigverify.ValidatePublicKey(v.Key); err != nil {
 		return fmt.Errorf("key: %w", err)
 	}
+	if v.OperatorKey == v.Key {
+		return errors.New("operator_key is the consensus key, expected a key that is kept offline")
+	} else if v.OperatorKey != (chain.PublicKey{}) {
+		if err := sigverify.ValidatePublicKey(v.OperatorKey); err != nil {
+			return fmt.Errorf("operator_key: %w", err)
+		}
+	}
 	if v.Weight == 0 || v.Weight > chain.MaxTotalWeight {
 		return fmt.Errorf("weight is %d, expected 1 to %d", v.Weight, chain.MaxTotalWeight)
 	}
@@ -195,7 +221,7 @@ func (v Validator) validateFields() error {
 	return nil
 }
 
-// appendIdentity appends the canonical encoding of every field but Address.
+// appendIdentity appends the canonical encoding of Name, Key and Weight.
 func (v Validator) appendIdentity(buffer []byte) []byte {
 	buffer = append(codec.AppendPrefixed(buffer, []byte(v.Name)), v.Key[:]...)
 	return binary.BigEndian.AppendUint64(buffer, uint64(v.Weight))
@@ -226,6 +252,7 @@ func (d *Document) computeChainID() chain.Hash {
 	// so appending one leaves the chain id of every existing genesis unchanged.
 	for index, value := range []uint64{
 		uint64(parameters.Rules), lockFlag, parameters.TransferFee, uint64(parameters.ExpiryWindowSeconds), uint64(parameters.ReplayCapacity),
+		uint64(parameters.ChurnPercent), uint64(parameters.ChurnPeriodSeconds), uint64(parameters.TrustPeriodSeconds),
 	} {
 		if value != 0 {
 			content = binary.BigEndian.AppendUint64(append(content, byte(index)), value)
@@ -240,16 +267,19 @@ func (d *Document) computeChainID() chain.Hash {
 	if d.PredecessorSealRoot != (chain.Hash{}) {
 		content = append(append(content, predecessorSealRootTag), d.PredecessorSealRoot[:]...)
 	}
+	if !d.Governance.IsZero() {
+		content = d.Governance.Append(append(content, governanceTag))
+	}
+	for index, validator := range d.Validators {
+		if validator.OperatorKey != (chain.PublicKey{}) {
+			content = append(binary.BigEndian.AppendUint16(append(content, operatorKeyTag), uint16(index)), validator.OperatorKey[:]...)
+		}
+	}
 	return chain.HashParts(chain.DomainGenesis, content)
 }
 
 // ValidateName checks a chain name or a validator name.
-func ValidateName(name string) error {
-	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%.80q is not 1 to 64 ASCII letters, digits, '.', '_' or '-' starting with a letter or digit", name)
-	}
-	return nil
-}
+func ValidateName(name string) error { return membership.ValidateName(name) }
 
 // ValidateAddress checks that peers can dial address: a host name or IP address, and a port.
 func ValidateAddress(address string) error {

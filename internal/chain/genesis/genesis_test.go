@@ -23,7 +23,7 @@ var (
 
 func listTestValidators() (validators []Validator) {
 	for index := range byte(2) {
-		validators = append(validators, Validator{fmt.Sprint("v", index), keys.FromSeed([32]byte{index}).GetPublicKey(), 1, "host:7100"})
+		validators = append(validators, Validator{fmt.Sprint("v", index), keys.FromSeed([32]byte{index}).GetPublicKey(), 1, "host:7100", chain.PublicKey{}})
 	}
 	return validators
 }

@@ -91,6 +91,9 @@ func (r *Registration) buildSigningMessage() []byte {
 	if r.Export != (ExportedCommit{}) {
 		content = r.Export.appendEncoding(content)
 	}
+	if r.Validator.OperatorKey != (chain.PublicKey{}) {
+		content = append(append(content, operatorKeyTag), r.Validator.OperatorKey[:]...)
+	}
 	return chain.BuildSigningMessage(chain.DomainRegistration, chain.HashParts(chain.DomainRegistration, content))
 }
 

@@ -179,5 +179,5 @@ func MeasureReadiness(validators *chain.ValidatorSet, rules chain.RulesVersion, 
 			readyWeight += weight
 		}
 	}
-	return Readiness{ReadyWeight: readyWeight, RequiredWeight: max((5*unbannedWeight+5)/6, 2*validators.TotalWeight/3+1)}
+	return Readiness{ReadyWeight: readyWeight, RequiredWeight: validators.GetSupermajority(unbannedWeight)}
 }
