@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -9,19 +10,25 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
 
-// MaxBlockEvidence limits the evidence records in one block.
-const MaxBlockEvidence = 4
+const (
+	// MaxBlockEvidence limits the evidence records in one block.
+	MaxBlockEvidence = 4
+	// MaxBlockChangesSize limits Block.Changes.
+	MaxBlockChangesSize = 128 << 10
+)
 
 // A block's flags are one varint: these bits, with the rules version above them.
 const (
 	flagLastOfEra          = 1 << 0
 	flagActivatesNextRules = 1 << 1
 	flagBitCount           = 2
+	// flagLastOfEpoch is above the rules version.
+	flagLastOfEpoch = 1 << 32
 )
 
 // Standing is a validator's state in the leader schedule of one era.
 type Standing struct {
-	// Banned is set from the era after evidence was finalized.
+	// Banned is set from the era after evidence was finalized, and at a vacant index.
 	Banned bool
 	// Strikes grows with each era in which the validator missed its turns.
 	Strikes uint8
@@ -40,7 +47,7 @@ type Block struct {
 	PayloadHash Hash
 	PayloadSize uint32
 	Evidence    []*Evidence
-	// NextStandings has one entry per validator in the last block of an era and is empty otherwise.
+	// NextStandings has one entry per validator of the next era in the last block of an era and is empty otherwise.
 	NextStandings []Standing
 	// Rules is the rules version of the block's era.
 	Rules RulesVersion
@@ -59,6 +66,12 @@ type Block struct {
 	NextLeases []Lease
 	// NextLeasesHash stands for NextLeases in the header, which keeps summit proofs small. Seal sets it.
 	NextLeasesHash Hash
+	// Changes are the encoded membership changes of the last block of an epoch. They are empty otherwise, and after ReadBlockHeader.
+	Changes []byte
+	// ChangesHash stands for Changes in the header. Seal sets it.
+	ChangesHash Hash
+	// NextEpochHash is that of the epoch which Changes begin, or zero.
+	NextEpochHash Hash
 
 	// ID is the hash of the header. Seal sets it.
 	ID Hash
@@ -74,6 +87,9 @@ func (b *Block) MatchesPayload(payload []byte) bool {
 
 // IsLastOfEra reports whether the block ends its era.
 func (b *Block) IsLastOfEra() bool { return len(b.NextStandings) != 0 }
+
+// IsLastOfEpoch reports whether the block has membership changes, and so also ends its epoch.
+func (b *Block) IsLastOfEpoch() bool { return b.NextEpochHash != Hash{} }
 
 // GetNextRules returns the rules version of the blocks that extend b.
 func (b *Block) GetNextRules() RulesVersion {
@@ -91,6 +107,9 @@ func (b *Block) encodeFlags() uint64 {
 	if b.ActivatesNextRules {
 		flags |= flagActivatesNextRules
 	}
+	if b.IsLastOfEpoch() {
+		flags |= flagLastOfEpoch
+	}
 	return flags
 }
 
@@ -99,6 +118,9 @@ func (b *Block) Seal() *Block {
 	if len(b.NextLeases) != 0 {
 		b.NextLeasesHash = HashLeases(b.NextLeases)
 	}
+	if len(b.Changes) != 0 {
+		b.ChangesHash = HashParts(DomainBlockChanges, b.Changes)
+	}
 	b.ID = HashParts(DomainBlock, b.AppendHeader(nil))
 	return b
 }
@@ -106,16 +128,20 @@ func (b *Block) Seal() *Block {
 // EstimateMemory returns the approximate size of the decoded block in bytes.
 func (b *Block) EstimateMemory() int { return 256 + b.EstimateListsSize() }
 
-// EstimateListsSize returns the approximate size in bytes of the block's evidence, standings, lease requests and leases, decoded or encoded.
+// EstimateListsSize returns the approximate size in bytes of the block's evidence, standings, lease requests, leases and changes, decoded or encoded.
 func (b *Block) EstimateListsSize() int {
-	return 1024*len(b.Evidence) + 3*len(b.NextStandings) + 136*len(b.LeaseRequests) + 48*len(b.NextLeases)
+	return 1024*len(b.Evidence) + 3*len(b.NextStandings) + 136*len(b.LeaseRequests) + 48*len(b.NextLeases) + len(b.Changes)
 }
 
 func (b *Block) hasNextLeases() bool { return b.Rules >= RulesVersion2 && b.IsLastOfEra() }
 
-// Append appends the canonical encoding: the header and NextLeases.
+// Append appends the canonical encoding: the header, NextLeases and Changes.
 func (b *Block) Append(buffer []byte) []byte {
-	return appendLeases(b.AppendHeader(buffer), b.NextLeases)
+	buffer = appendLeases(b.AppendHeader(buffer), b.NextLeases)
+	if b.IsLastOfEpoch() {
+		buffer = codec.AppendPrefixed(buffer, b.Changes)
+	}
+	return buffer
 }
 
 // AppendHeader appends the bytes that ID hashes.
@@ -133,6 +159,9 @@ func (b *Block) AppendHeader(buffer []byte) []byte {
 		buffer = evidence.Append(buffer)
 	}
 	buffer = binary.AppendUvarint(buffer, b.encodeFlags())
+	if b.IsLastOfEpoch() {
+		buffer = codec.AppendCount(append(append(buffer, b.NextEpochHash[:]...), b.ChangesHash[:]...), len(b.NextStandings))
+	}
 	for _, standing := range b.NextStandings {
 		buffer = append(codec.AppendBool(buffer, standing.Banned), standing.Strikes, standing.Suspension)
 	}
@@ -154,7 +183,7 @@ func (b *Block) AppendHeader(buffer []byte) []byte {
 // AppendSignatureChecks appends the checks of the block's evidence and lease requests.
 func (b *Block) AppendSignatureChecks(checks []SignatureCheck, network *Network) []SignatureCheck {
 	for _, evidence := range b.Evidence {
-		checks = evidence.AppendSignatureChecks(checks, network.Validators)
+		checks = evidence.AppendSignatureChecks(checks, network)
 	}
 	for _, request := range b.LeaseRequests {
 		checks = append(checks, request.GetSignatureCheck(network))
@@ -166,9 +195,15 @@ func (b *Block) AppendSignatureChecks(checks []SignatureCheck, network *Network)
 func ReadBlock(reader *codec.Reader, network *Network) *Block {
 	block := ReadBlockHeader(reader, network)
 	if block.hasNextLeases() {
-		block.NextLeases = readLeases(reader, network.Validators.Len())
+		block.NextLeases = readLeases(reader, len(block.NextStandings))
 		if hash := HashLeases(block.NextLeases); hash != block.NextLeasesHash {
 			reader.Failf("leases of block %d have the hash %s, expected %s", block.Height, hash, block.NextLeasesHash)
+		}
+	}
+	if block.IsLastOfEpoch() {
+		block.Changes = bytes.Clone(reader.ReadPrefixed(MaxBlockChangesSize))
+		if hash := HashParts(DomainBlockChanges, block.Changes); hash != block.ChangesHash {
+			reader.Failf("changes of block %d have the hash %s, expected %s", block.Height, hash, block.ChangesHash)
 		}
 	}
 	return block
@@ -182,15 +217,16 @@ func ReadBlockHeader(reader *codec.Reader, network *Network) *Block {
 		Round: Round(reader.ReadUint32()), Proposer: network.Validators.ReadIndex(reader),
 		PayloadHash: ReadHash(reader), PayloadSize: reader.ReadUint32(),
 	}
+	network = network.FindByEra(block.Era)
 	if block.PayloadSize > network.Parameters.MaxPayloadBytes {
 		reader.Failf("block payload of %d bytes exceeds max_payload_bytes %d", block.PayloadSize, network.Parameters.MaxPayloadBytes)
 	}
 	for range reader.ReadCount(MaxBlockEvidence, MinEvidenceSize) {
 		block.Evidence = append(block.Evidence, ReadEvidence(reader, network))
 	}
-	flags := reader.ReadUvarint(math.MaxUint32)
-	isLastOfEra := flags&flagLastOfEra != 0
-	block.Rules = RulesVersion(flags >> flagBitCount)
+	flags := reader.ReadUvarint(flagLastOfEpoch | math.MaxUint32)
+	isLastOfEra, nextValidatorCount := flags&flagLastOfEra != 0, network.Validators.Len()
+	block.Rules = RulesVersion(uint32(flags) >> flagBitCount)
 	block.ActivatesNextRules = flags&flagActivatesNextRules != 0
 	if block.Rules > LatestRulesVersion {
 		reader.Failf("%w: block needs rules version %d, but this build implements up to %d", ErrLaterRules, block.Rules, LatestRulesVersion)
@@ -198,8 +234,14 @@ func ReadBlockHeader(reader *codec.Reader, network *Network) *Block {
 	if block.ActivatesNextRules && !isLastOfEra {
 		reader.Failf("block at height %d activates new rules but is not the last of its era", block.Height)
 	}
+	if flags&flagLastOfEpoch != 0 {
+		block.NextEpochHash, block.ChangesHash, nextValidatorCount = ReadHash(reader), ReadHash(reader), reader.ReadCount(MaxValidators, 3)
+		if !isLastOfEra || !block.IsLastOfEpoch() || block.Rules < RulesVersion2 || nextValidatorCount < network.Validators.Len() {
+			reader.Failf("block at height %d cannot begin an epoch of %d validators", block.Height, nextValidatorCount)
+		}
+	}
 	if isLastOfEra {
-		block.NextStandings = make([]Standing, network.Validators.Len())
+		block.NextStandings = make([]Standing, nextValidatorCount)
 		for index := range block.NextStandings {
 			block.NextStandings[index] = Standing{Banned: reader.ReadBool(), Strikes: reader.ReadUint8(), Suspension: reader.ReadUint8()}
 		}

@@ -37,13 +37,17 @@ func cloneHeaders(headers []*Header) []*Header {
 	return clones
 }
 
-// Verify checks the certificate against the genesis alone and returns its threshold.
+// Verify checks the certificate against the validators of network, and returns its threshold.
+// membership.History.FindSigners selects that epoch.
 func (c *Certificate) Verify(network *Network, verifier Verifier) (Percent, error) {
 	commitHash := c.Commit.ComputeHash()
 	checks := make([]SignatureCheck, len(c.Headers))
 	for index, header := range c.Headers {
 		if index > 0 && header.Creator <= c.Headers[index-1].Creator {
 			return 0, fmt.Errorf("%w: certificate signer %d is repeated or out of order", ErrInvalid, header.Creator)
+		}
+		if *network.Validators.GetKey(header.Creator) == VacantKey {
+			return 0, fmt.Errorf("%w: certificate signer %d is no validator of epoch %d", ErrInvalid, header.Creator, network.Epoch)
 		}
 		if header.Body.Finalized != c.Commit.BlockID || header.Body.CommitHash != commitHash || header.Body.EraID != c.Headers[0].Body.EraID {
 			return 0, fmt.Errorf("%w: certificate header of validator %d names another block, commit or era", ErrInvalid, header.Creator)
@@ -76,7 +80,7 @@ type Checkpoint struct {
 	Certificate *Certificate
 }
 
-// Verify checks the checkpoint against the genesis alone and returns its threshold.
+// Verify checks the checkpoint as Certificate.Verify does.
 func (c *Checkpoint) Verify(network *Network, verifier Verifier) (Percent, error) {
 	commit := &c.Certificate.Commit
 	if !c.Block.IsLastOfEra() || commit.BlockID != c.Block.ID || commit.Height != c.Block.Height {
@@ -111,7 +115,7 @@ type EraStart struct {
 
 // GetEraStart returns the start of the era that follows checkpoint, or of era 0 if checkpoint is nil.
 func (n *Network) GetEraStart(checkpoint *Checkpoint) *EraStart {
-	start := &EraStart{Commit: n.GetGenesisCommit(), Standings: make([]Standing, n.Validators.Len()), Rules: n.Parameters.Rules}
+	start := &EraStart{Commit: n.GetGenesisCommit(), Standings: make([]Standing, n.FindByEra(0).Validators.Len()), Rules: n.Parameters.Rules}
 	if checkpoint != nil {
 		start = &EraStart{
 			Era: checkpoint.Block.Era + 1, Commit: checkpoint.Certificate.Commit,
@@ -121,7 +125,7 @@ func (n *Network) GetEraStart(checkpoint *Checkpoint) *EraStart {
 	if start.Block != nil && start.Block.hasNextLeases() {
 		start.Leases = start.Block.NextLeases
 	} else {
-		start.Leases = make([]Lease, n.Validators.Len())
+		start.Leases = make([]Lease, len(start.Standings))
 	}
 	start.ID = n.ComputeEraID(start.Era, start.Commit.BlockID, start.Commit.ComputeHash())
 	return start

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -55,7 +56,9 @@ func (n *Network) BeginCommit(parent *Commit, block *Block) Commit {
 		SnapshotHeight: parent.SnapshotHeight, SnapshotRoot: parent.SnapshotRoot,
 	}
 	if block.Rules >= RulesVersion2 {
-		commit.IsExtended, commit.Time, commit.Epoch, commit.NextEpochHash = true, block.Time, n.Epoch, n.GetEpochHash()
+		epoch := n.FindByHeight(block.Height)
+		commit.IsExtended, commit.Time, commit.Epoch = true, block.Time, epoch.Epoch
+		commit.NextEpochHash = cmp.Or(block.NextEpochHash, epoch.GetEpochHash())
 	}
 	return commit
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
@@ -44,14 +45,34 @@ func ReadEvidence(reader *codec.Reader, network *Network) *Evidence {
 	return NewEvidence(*first, *second)
 }
 
-// AppendSignatureChecks appends the checks of both signatures.
-func (e *Evidence) AppendSignatureChecks(checks []SignatureCheck, validators *ValidatorSet) []SignatureCheck {
-	return append(checks, e.First.GetSignatureCheck(validators), e.Second.GetSignatureCheck(validators))
+// GetKey returns the accused key: the one that had the validator's index in the era of the headers.
+func (e *Evidence) GetKey(network *Network) *PublicKey {
+	return network.FindByEra(e.GetEra()).Validators.GetKey(e.GetValidator())
 }
 
-// Verify checks both signatures of decoded evidence.
+// AppliesIn reports whether the evidence is against a key of the epoch network, or against one that an operator
+// has just rotated. So a rotation is no escape from a ban, and a key that leaks later bans nobody.
+func (e *Evidence) AppliesIn(network *Network) bool {
+	key, validator := *e.GetKey(network), e.GetValidator()
+	return key != VacantKey && (key == *network.Validators.GetKey(validator) ||
+		(slices.Contains(network.RotatedIndexes, validator) && key == network.Previous.Validators.Keys[validator]))
+}
+
+// AppendSignatureChecks appends the checks of both signatures. They fail unless the evidence applies in network.
+func (e *Evidence) AppendSignatureChecks(checks []SignatureCheck, network *Network) []SignatureCheck {
+	if !e.AppliesIn(network) {
+		return e.appendChecksOfKey(checks, &VacantKey)
+	}
+	return e.appendChecksOfKey(checks, e.GetKey(network))
+}
+
+func (e *Evidence) appendChecksOfKey(checks []SignatureCheck, key *PublicKey) []SignatureCheck {
+	return append(checks, e.First.getCheckOfKey(key), e.Second.getCheckOfKey(key))
+}
+
+// Verify checks both signatures of decoded evidence, which may be of any epoch up to network.
 func (e *Evidence) Verify(network *Network, verifier Verifier) error {
-	if !verifier.VerifyAll(e.AppendSignatureChecks(nil, network.Validators)) {
+	if !verifier.VerifyAll(e.appendChecksOfKey(nil, e.GetKey(network))) {
 		return fmt.Errorf("%w: evidence against validator %d has a bad signature", ErrInvalid, e.GetValidator())
 	}
 	return nil

@@ -130,7 +130,11 @@ func (h *Header) Sign(signer Signer) {
 
 // GetSignatureCheck returns the check of the creator's signature.
 func (h *Header) GetSignatureCheck(validators *ValidatorSet) SignatureCheck {
-	return SignatureCheck{Key: &validators.Keys[h.Creator], Message: BuildSigningMessage(DomainUnitSignature, h.ID), Signature: &h.Signature}
+	return h.getCheckOfKey(validators.GetKey(h.Creator))
+}
+
+func (h *Header) getCheckOfKey(key *PublicKey) SignatureCheck {
+	return SignatureCheck{Key: key, Message: BuildSigningMessage(DomainUnitSignature, h.ID), Signature: &h.Signature}
 }
 
 // AppendFields appends the header without its body.

@@ -129,10 +129,34 @@ type Network struct {
 	StartTime Timestamp
 	// IsHalted is set if governance has ended the chain, so that the epoch has no blocks.
 	IsHalted bool
+	// Previous is the epoch before. Through it, the latest epoch decodes all stored data.
+	Previous *Network
+	// RotatedIndexes lists the validators whose operators have replaced their keys of the previous epoch.
+	// They keep their standings. Any other new key starts without bans or strikes.
+	RotatedIndexes []ValidatorIndex
+
+	// Membership is nil, or the *membership.State of this epoch, which this package cannot import.
+	Membership any
 }
 
 // GetEpochHash returns EpochHash, or the chain id in epoch 0.
 func (n *Network) GetEpochHash() Hash { return cmp.Or(n.EpochHash, n.ChainID) }
+
+// FindByHeight returns the epoch, n or an earlier one, that the block at height belongs to if n is the latest.
+func (n *Network) FindByHeight(height Height) *Network {
+	for n.FirstHeight > height {
+		n = n.Previous
+	}
+	return n
+}
+
+// FindByEra is FindByHeight for an era.
+func (n *Network) FindByEra(era Era) *Network {
+	for n.FirstEra > era {
+		n = n.Previous
+	}
+	return n
+}
 
 // FinalHeights holds, at index t, the highest block that is final at t percent.
 // It does not increase with t. Index 0 equals index 1.

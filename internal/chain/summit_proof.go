@@ -120,7 +120,7 @@ func SortByCreator(headers []*Header) {
 	}
 }
 
-// Verify checks the proof against the genesis alone and returns its threshold.
+// Verify checks the proof as Certificate.Verify does.
 func (p *SummitProof) Verify(network *Network, verifier Verifier) (Percent, error) {
 	if err := p.checkStructure(network); err != nil {
 		return 0, fmt.Errorf("%w: summit proof for height %d: %w", ErrInvalid, p.Commit.Height, err)
@@ -149,7 +149,7 @@ func (p *SummitProof) checkStructure(network *Network) error {
 	}
 	if end := p.PreviousEra; end != nil {
 		eraID := network.ComputeEraID(proposal.Era, end.Block.ID, end.CommitHash)
-		if !end.Block.IsLastOfEra() || eraID != proposal.EraID {
+		if len(end.Block.NextStandings) != network.Validators.Len() || eraID != proposal.EraID {
 			return fmt.Errorf("block %s does not start the era with id %s", end.Block.ID, proposal.EraID)
 		}
 	}
@@ -187,6 +187,7 @@ func (p *SummitProof) Append(buffer []byte) []byte {
 // ReadSummitProof reads one proof. The caller must Verify it.
 func ReadSummitProof(reader *codec.Reader, network *Network) *SummitProof {
 	proof := &SummitProof{Commit: ReadCommit(reader)}
+	network = network.FindByHeight(proof.Commit.Height)
 	if reader.ReadBool() {
 		proof.PreviousEra = &EraEnd{Block: ReadBlockHeader(reader, network), CommitHash: ReadHash(reader)}
 	}

@@ -75,6 +75,7 @@ const (
 	DomainChange
 	DomainEpoch
 	DomainAddressRecord
+	DomainBlockChanges
 )
 
 // The domains of package freshness.

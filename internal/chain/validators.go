@@ -14,7 +14,11 @@ const (
 	MaxTotalWeight Weight = 1 << 48
 )
 
-// ValidatorSet holds the keys and weights of one epoch.
+// VacantKey is the key of an index that a validator has left. It is no point of the curve, so no signature is valid for it.
+var VacantKey = PublicKey{2}
+
+// ValidatorSet holds the keys and weights of one epoch. A validator keeps its index, and no set is shorter than
+// the one before it. A vacant index has VacantKey and weight 0 until a later validator takes it.
 type ValidatorSet struct {
 	Keys        []PublicKey
 	Weights     []Weight
@@ -24,7 +28,7 @@ type ValidatorSet struct {
 	indexByKey map[PublicKey]ValidatorIndex
 }
 
-// NewValidatorSet rejects an empty or oversized set, duplicate keys and zero weights.
+// NewValidatorSet rejects an empty or oversized set, duplicate keys, and zero weights at indexes that are not vacant.
 func NewValidatorSet(keys []PublicKey, weights []Weight) (*ValidatorSet, error) {
 	if len(keys) == 0 || len(keys) > MaxValidators || len(keys) != len(weights) {
 		return nil, fmt.Errorf("validator set has %d keys and %d weights, expected 1 to %d of each", len(keys), len(weights), MaxValidators)
@@ -32,6 +36,10 @@ func NewValidatorSet(keys []PublicKey, weights []Weight) (*ValidatorSet, error) 
 	set := &ValidatorSet{Keys: keys, Weights: weights, indexByKey: make(map[PublicKey]ValidatorIndex, len(keys))}
 	var encoded []byte
 	for index, key := range keys {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, key[:]...), uint64(weights[index]))
+		if key == VacantKey && weights[index] == 0 {
+			continue
+		}
 		if first, found := set.indexByKey[key]; found {
 			return nil, fmt.Errorf("validators %d and %d have the same key %s", first, index, key)
 		}
@@ -40,14 +48,27 @@ func NewValidatorSet(keys []PublicKey, weights []Weight) (*ValidatorSet, error) 
 		}
 		set.indexByKey[key] = ValidatorIndex(index)
 		set.TotalWeight += weights[index]
-		encoded = binary.BigEndian.AppendUint64(append(encoded, key[:]...), uint64(weights[index]))
+	}
+	if set.TotalWeight == 0 {
+		return nil, fmt.Errorf("all %d indexes of the validator set are vacant", len(keys))
 	}
 	set.Hash = HashParts(DomainValidatorSet, encoded)
 	return set, nil
 }
 
-// Len returns the number of validators.
+// Len returns the number of indexes, vacant ones included.
 func (s *ValidatorSet) Len() int { return len(s.Keys) }
+
+// IsVacant reports whether no validator has index.
+func (s *ValidatorSet) IsVacant(index ValidatorIndex) bool { return s.Weights[index] == 0 }
+
+// GetKey returns the key at index, which is VacantKey beyond the set.
+func (s *ValidatorSet) GetKey(index ValidatorIndex) *PublicKey {
+	if int(index) >= s.Len() {
+		return &VacantKey
+	}
+	return &s.Keys[index]
+}
 
 // FindIndex returns the index of the validator with key.
 func (s *ValidatorSet) FindIndex(key PublicKey) (ValidatorIndex, bool) {

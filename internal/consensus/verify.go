@@ -206,7 +206,7 @@ func (c *Core) screenRecords(screened *Screened, records []*chain.Evidence) []*c
 	isHeld := func(evidence *chain.Evidence) bool { return c.findEvidence(evidence.GetValidator()) != nil }
 	records = slices.DeleteFunc(records, isHeld)
 	for _, evidence := range records {
-		screened.checks = evidence.AppendSignatureChecks(screened.checks, c.validators)
+		screened.checks = evidence.AppendSignatureChecks(screened.checks, c.config.Network)
 	}
 	screened.cost = len(screened.checks)
 	return records
@@ -222,7 +222,7 @@ func (c *Core) screenEvidence(screened *Screened, evidence *chain.Evidence) bool
 	if unrecorded := c.unrecorded[validator]; unrecorded != nil {
 		*evidence = *unrecorded.evidence
 	} else {
-		screened.checks = evidence.AppendSignatureChecks(screened.checks, c.validators)
+		screened.checks = evidence.AppendSignatureChecks(screened.checks, c.config.Network)
 	}
 	return true
 }

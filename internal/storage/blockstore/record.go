@@ -21,9 +21,8 @@ func (r *Record) Append(buffer []byte) []byte {
 
 // ReadRecord reads one record, which aliases the reader's input. It checks no hashes.
 func ReadRecord(reader *codec.Reader, network *chain.Network) *Record {
-	limit := int(network.Parameters.MaxPayloadBytes)
-	return &Record{
-		Commit: chain.ReadCommit(reader), Block: chain.ReadBlock(reader, network),
-		Payload: reader.ReadPrefixed(limit), Outcomes: reader.ReadPrefixed(limit),
-	}
+	record := &Record{Commit: chain.ReadCommit(reader), Block: chain.ReadBlock(reader, network)}
+	limit := int(network.FindByHeight(record.Commit.Height).Parameters.MaxPayloadBytes)
+	record.Payload, record.Outcomes = reader.ReadPrefixed(limit), reader.ReadPrefixed(limit)
+	return record
 }
