@@ -56,10 +56,8 @@ type Config struct {
 	Evidence []*chain.Evidence
 	// HasSparseLinks reports whether too few validators are connected for a leader to collect directly. It may be nil.
 	HasSparseLinks func() bool
-	// WasInactive marks the validators that were absent when the last era ended. It may be nil.
-	WasInactive []bool
-	// WasUnsteady is the result of ListUnsteady at the end of the last era. It may be nil.
-	WasUnsteady []bool
+	// Handover is nil unless this process has run the previous era to its end.
+	Handover *Handover
 
 	Random    *rand.Rand
 	Estimator *pacemaker.DelayEstimator

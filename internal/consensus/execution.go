@@ -178,8 +178,11 @@ func (c *Core) requestExecution(target *dag.Block) {
 // GetHead returns the block that the node last voted for or followed, or nil.
 func (c *Core) GetHead() *dag.Block { return c.head }
 
-// IsCollecting reports whether the node collects units for a proposal of the current round.
-func (c *Core) IsCollecting() bool { return c.isCollecting() }
+// IsCollecting reports whether the node collects units or entries for its next proposal.
+func (c *Core) IsCollecting() bool { return c.isCollecting() || c.leadsNextEra() }
+
+// IsCollectingUnits is IsCollecting without the first leader of the next era.
+func (c *Core) IsCollectingUnits() bool { return c.isCollecting() }
 
 func (c *Core) hasCommit(block *dag.Block) bool {
 	_, found := c.commits[block]

@@ -33,15 +33,6 @@ func (c *Core) GetStallTime() (since time.Duration, isStalled bool) {
 	return c.pacemaker.GetEntryTime(), c.isStalled()
 }
 
-// ListInactive marks the validators without a recent unit.
-func (c *Core) ListInactive() []bool {
-	isInactive := make([]bool, c.validators.Len())
-	for index := range isInactive {
-		isInactive[index] = !c.isActive(chain.ValidatorIndex(index), c.round)
-	}
-	return isInactive
-}
-
 // ListEvidence returns the recorded and the unrecorded evidence.
 func (c *Core) ListEvidence() []*chain.Evidence {
 	var records []*chain.Evidence
@@ -100,5 +91,5 @@ func (c *Core) GetRecentUnits(roundCount int) []UnitView {
 
 // IsLeading reports whether the validators wait for this node's proposal, or will after the proposal of the current round.
 func (c *Core) IsLeading() bool {
-	return c.isCollecting() || c.leadsNextRound
+	return c.isCollecting() || c.leadsNextRound || c.leadsNextEra()
 }

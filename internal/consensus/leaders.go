@@ -32,6 +32,9 @@ const (
 // rankLeaders returns the schedule's leaders of round, with those that are not expected to lead
 // moved to the end. Validators that follow one base, or two that differ only in its round, get one order.
 func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
+	if round == 1 && c.config.Handover != nil {
+		return c.config.Handover.leaders
+	}
 	scheduled, bundles := c.schedule.GetLeaders(round), c.listRecentBundles(max(round, rankingLag)-rankingLag)
 	preferred := make([]chain.ValidatorIndex, 0, len(scheduled))
 	var skipped []chain.ValidatorIndex
@@ -64,23 +67,13 @@ func (c *Core) isSteadier(second, first chain.ValidatorIndex, bundles []*dag.Uni
 	isEraStart := !slices.ContainsFunc(bundles, func(top *dag.Unit) bool { return top.Body.Round >= timelyRounds })
 	countMisses := func(validator chain.ValidatorIndex) int {
 		count := c.countMissedBundles(validator, bundles)
-		if isEraStart && c.config.WasUnsteady != nil && c.config.WasUnsteady[validator] {
+		if isEraStart && c.config.Handover.wasUnsteady(validator) {
 			count += minUnsteadyMissCount
 		}
 		return count
 	}
 	missCount := countMisses(first)
 	return missCount >= minUnsteadyMissCount && countMisses(second) < missCount
-}
-
-// ListUnsteady marks the validators that missed minUnsteadyMissCount of the bundles around the last block of a finished era.
-func (c *Core) ListUnsteady() []bool {
-	bundles := c.listRecentBundles(c.executed.Header.Round + 1)
-	isUnsteady := make([]bool, c.validators.Len())
-	for index := range isUnsteady {
-		isUnsteady[index] = c.countMissedBundles(chain.ValidatorIndex(index), bundles) >= minUnsteadyMissCount
-	}
-	return isUnsteady
 }
 
 // countMissedBundles returns the number of bundles in which validator is not on time.
@@ -101,7 +94,7 @@ func (c *Core) listRecentBundles(lastRound chain.Round) (bundles []*dag.Unit) {
 	lastRound = min(lastRound, c.base.Body.Round)
 	for age := range min(timelyRounds, lastRound) {
 		for _, proposal := range c.proposals[lastRound-age] {
-			if !c.graph.IsFaulty(proposal.Creator) && (proposal == c.base || c.base.HasCited(proposal)) {
+			if !c.graph.IsFaulty(proposal.Creator) && !c.isOpeningProposal(proposal) && (proposal == c.base || c.base.HasCited(proposal)) {
 				bundles = append(bundles, proposal)
 			}
 		}
@@ -122,7 +115,7 @@ func (c *Core) isOnTime(validator chain.ValidatorIndex, top *dag.Unit) bool {
 // isTimely reports whether validator is on time in any of bundles. Without bundles, the last era decides.
 func (c *Core) isTimely(validator chain.ValidatorIndex, bundles []*dag.Unit) bool {
 	if len(bundles) == 0 {
-		return c.config.WasInactive == nil || !c.config.WasInactive[validator]
+		return c.config.Handover.wasTimely(validator)
 	}
 	return slices.ContainsFunc(bundles, func(top *dag.Unit) bool { return c.isOnTime(validator, top) })
 }
@@ -162,7 +155,7 @@ func (c *Core) isActive(validator chain.ValidatorIndex, round chain.Round) bool 
 // IsRelayCandidate reports whether validator is on time in the bundle that this node has just made,
 // so that it probably runs and has a fast link. For a bundle without a quorum, any active one is.
 func (c *Core) IsRelayCandidate(validator chain.ValidatorIndex) bool {
-	if c.base == nil || c.base.Creator != c.config.Self {
+	if c.base == nil || c.base.Creator != c.config.Self || c.isOpeningProposal(c.base) {
 		return c.isActive(validator, c.round)
 	}
 	return c.isOnTime(validator, c.base)
@@ -247,8 +240,8 @@ func (c *Core) ExpectsBroadcast(round chain.Round, leader chain.ValidatorIndex) 
 
 // FindLeader returns the validator whose proposal the node waits for first in the current attempt.
 func (c *Core) FindLeader() (leader chain.ValidatorIndex, found bool) {
-	if c.nextEraLeaders != nil {
-		return getFirst(c.nextEraLeaders)
+	if c.nextEra != nil && c.certifiedHeight == c.lastCommit.Height && c.executed.IsLastOfEra() {
+		return c.FindNextEraLeader()
 	}
 	return getFirst(c.listNewCollectors())
 }

@@ -30,8 +30,8 @@ type roundState struct {
 	leaders []chain.ValidatorIndex
 	// leadsNextRound is set if this node expects to be the first leader of the next round.
 	leadsNextRound bool
-	// nextEraLeaders are the leaders of the next era's first round, once this node has broadcast the checkpoint.
-	nextEraLeaders []chain.ValidatorIndex
+	// nextEra is nil until the era's last block is final.
+	nextEra *Handover
 	// hasForwarded is set once entries were sent in this round.
 	hasForwarded bool
 	// hasHedged is set once a hedge has ended the first attempt of this round.
@@ -67,9 +67,14 @@ func (c *Core) initializeRounds() {
 	})
 }
 
-// resumeRounds enters round 0, or after a restart the round after the last own unit.
+// resumeRounds enters the era's first round, or after a restart the round after the last own unit.
 func (c *Core) resumeRounds() {
 	own := c.graph.GetLatest(c.config.Self)
+	if own == nil && c.skipsRoundZero() {
+		c.pacemaker.RecordCertificate(1)
+		c.enterRound(1)
+		return
+	}
 	if own == nil {
 		c.enterRound(0)
 		return
@@ -173,6 +178,10 @@ func (c *Core) advanceRound() bool {
 	case c.hasNextProposal():
 		c.enterRound(c.round + 1)
 		return true
+	case c.mustOpenEra() && c.tryPropose():
+		return true
+	case c.output.IsBlocking:
+		return false
 	}
 	if c.pacemaker.IsIdle() && !c.hasForwarded && c.config.Host.HasPending() {
 		c.forwardEntries(c.listNewCollectors())

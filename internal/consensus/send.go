@@ -79,7 +79,10 @@ func (c *Core) sendToFirstLeader() {
 	if found && !slices.Contains(recipients, later) {
 		recipients = append(recipients, later)
 	}
-	c.forwardEntries(recipients)
+	// The first leader of an era got the entries in the last round of the era before.
+	if c.round != 1 || !c.skipsRoundZero() {
+		c.forwardEntries(recipients)
+	}
 	// A proposer has just broadcast its unit.
 	if c.graph.GetLatest(c.config.Self) != c.base {
 		c.sendOwnUnits(recipients...)
@@ -96,8 +99,14 @@ func (c *Core) sendToCollectors() {
 	}
 }
 
-// forwardEntries sends the entries that no block has yet to the first few of leaders.
+// forwardEntries sends the entries that no block has yet to the first few of leaders. No block of this era
+// follows its last, so the entries then wait for the first leader of the next.
 func (c *Core) forwardEntries(leaders []chain.ValidatorIndex) {
+	if next, found := c.FindNextEraLeader(); found {
+		leaders = []chain.ValidatorIndex{next}
+	} else if c.head != nil && c.head.IsLastOfEra() {
+		return
+	}
 	leaders = slices.Clone(leaders[:min(len(leaders), maxForwardCount)])
 	leaders = slices.DeleteFunc(leaders, func(leader chain.ValidatorIndex) bool { return leader == c.config.Self })
 	if len(leaders) != 0 && c.isSynchronized {

@@ -167,7 +167,7 @@ func (c *Core) resolveOwnEntries(entries []dag.Entry) *dag.Panorama {
 // draftUnit returns the unsigned next unit, if the rules allow one. It votes for
 // preferred if that is allowed, else for the previous vote, else for the majority block.
 func (c *Core) draftUnit(round chain.Round, phase chain.Phase, panorama *dag.Panorama, preferred *dag.Block) (*dag.Candidate, bool) {
-	if c.output.IsBlocking || !c.canSign() || !c.graph.AllowsRound(panorama, round) || !c.citesRequiredUnits(panorama) {
+	if c.output.IsBlocking || !c.canSign() || !c.graph.AllowsSlot(panorama, chain.NewSlot(round, phase)) || !c.citesRequiredUnits(panorama) {
 		return nil, false
 	}
 	draft := &dag.Candidate{Header: chain.Header{Creator: c.config.Self}, Citations: &dag.Citations{Entries: panorama.GetEntries()}}
@@ -211,6 +211,9 @@ func (c *Core) signUnit(draft *dag.Candidate) *dag.Unit {
 		return nil
 	}
 	c.noteAccepted(unit)
+	if unit.Finalized.IsLastOfEra() {
+		c.prepareHandover(unit.Finalized)
+	}
 	c.hasUnsyncedUnit, c.isWindowAwaited = true, false
 	c.head, c.output.MustSync = unit.Vote, true
 	c.config.Logger.Debug("signed unit", "round", unit.Body.Round, "phase", unit.Body.Phase, "vote", unit.Vote.Height, "finalized", unit.Finalized.Height)

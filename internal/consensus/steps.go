@@ -5,7 +5,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
-	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
@@ -25,16 +24,10 @@ func (c *Core) tryPropose() bool {
 
 // finishEra broadcasts the units that complete the checkpoint, if this node has collected them.
 func (c *Core) finishEra() {
+	c.prepareHandover(c.graph.FindBlock(c.output.Checkpoint.Block.ID))
 	if c.isCollecting() && len(c.proposals[c.round]) == 0 && c.canOccupy(c.round, chain.PhaseProposal) {
 		if proposal := c.signProposal(c.round, c.buildLatestPanorama(c.round, chain.PhaseProposal)); proposal != nil {
 			c.setBase(proposal)
-			next := schedule.New(c.config.Network, c.config.Network.GetEraStart(c.output.Checkpoint))
-			c.nextEraLeaders = slices.DeleteFunc(
-				slices.Clone(next.GetLeaders(1)),
-				func(leader chain.ValidatorIndex) bool {
-					return !c.isActive(leader, c.round)
-				},
-			)
 		}
 	}
 	c.recordOverdueEvidence(0)

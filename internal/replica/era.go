@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// maxFutureMessages and maxFutureBytes are one peer's budget for messages of the next era.
+	// One peer's budget for messages of the next era is maxFutureMessages, and an equal share of sharedFutureBytes,
+	// but at least minFutureBytes. The first proposal of an era can overtake the checkpoint.
 	maxFutureMessages = 4
-	maxFutureBytes    = 192 << 10
+	minFutureBytes    = 192 << 10
+	sharedFutureBytes = 16 << 20
 	// These bound the timeout of a checkpoint request.
 	minCheckpointTimeout, maxCheckpointTimeout = 100 * time.Millisecond, time.Second
 	// checkpointRepeatInterval is the shortest time between two copies of one checkpoint on one connection. A peer
@@ -49,6 +51,7 @@ type eraState struct {
 	// peersAhead have claimed a later era than the proven one since they last got a checkpoint request.
 	peersAhead         []chain.ValidatorIndex
 	checkpointRequests *requester.Requester[struct{}]
+	storage            eraStorageState
 }
 
 func (r *Replica) newCheckpointRequester() *requester.Requester[struct{}] {
@@ -69,7 +72,7 @@ func getEraAfter(checkpoint *chain.Checkpoint) chain.Era {
 func (r *Replica) getStoreEra() chain.Era { return getEraAfter(r.config.Store.GetLatestCheckpoint()) }
 
 // getDurableCheckpoint returns the store's checkpoint, or the log's if the store
-// has lost it.
+// lacks it.
 func (r *Replica) getDurableCheckpoint() *chain.Checkpoint {
 	if r.getStoreEra() < getEraAfter(r.checkpoint) {
 		return r.checkpoint
@@ -104,7 +107,7 @@ func (r *Replica) createCore(previous *consensus.Core) {
 		Random: r.random, Estimator: r.estimator, Peers: r.peers, Counters: &r.counters.Counters,
 	}
 	if previous != nil {
-		config.WasInactive, config.WasUnsteady = previous.ListInactive(), previous.ListUnsteady()
+		config.Handover = previous.GetHandover()
 	}
 	config.Signer = r.getSigner()
 	r.core = consensus.New(config)
@@ -148,27 +151,6 @@ func (r *Replica) beginCore(isSynchronized bool) {
 			r.handleValidatorMessage(chain.ValidatorIndex(index), encoded)
 		}
 	}
-}
-
-// finishEra makes the checkpoint of the running era durable and starts the next era. Unless
-// isSynchronized is set, a peer has sent the checkpoint, and the era has changed when it returns.
-func (r *Replica) finishEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
-	if r.err != nil {
-		return
-	}
-	run := r.runJobInline
-	if isSynchronized {
-		run = r.startJob
-	}
-	var err error
-	run(StageSync, func() { err = r.config.Store.SaveCheckpoint(checkpoint) }, func() {
-		if err != nil {
-			r.recordFailure(fmt.Errorf("save the checkpoint of era %d: %w", checkpoint.Block.Era, err))
-			return
-		}
-		defer r.endStage(StageEraChange, r.beginStage())
-		r.startEra(checkpoint, isSynchronized)
-	})
 }
 
 // startEra begins the era after checkpoint.
@@ -225,8 +207,8 @@ func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.K
 	switch {
 	case era > r.era:
 		r.notePeerEra(peer, era)
-		waiting := &r.eraChange.futureMessages[peer]
-		if r.isRunning && era == r.era+1 && len(waiting.messages) < maxFutureMessages && waiting.bytes+len(encoded) <= maxFutureBytes {
+		waiting, maxBytes := &r.eraChange.futureMessages[peer], max(minFutureBytes, sharedFutureBytes/r.validators.Len())
+		if r.isRunning && era == r.era+1 && len(waiting.messages) < maxFutureMessages && waiting.bytes+len(encoded) <= maxBytes {
 			waiting.messages, waiting.bytes = append(waiting.messages, encoded), waiting.bytes+len(encoded)
 		}
 	case r.now < r.eraChange.servedCheckpoints[peer].noticeAt:
@@ -304,7 +286,7 @@ func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.
 func (r *Replica) adoptCheckpoint(checkpoint *chain.Checkpoint) {
 	r.cancelCheckpointRequest()
 	if r.isRunning && r.config.Store.GetLastCommit() == checkpoint.Certificate.Commit {
-		r.finishEra(checkpoint, false)
+		r.skipEraEnd(checkpoint)
 	} else {
 		r.startCatchUp(checkpoint)
 	}
@@ -315,6 +297,7 @@ func (r *Replica) startCatchUp(target *chain.Checkpoint) {
 	if !r.catchUp.IsActive() {
 		r.counters.CatchUps++
 	}
+	r.restoreCheckpoint()
 	r.isRunning, r.inbox, r.eraChange.target = false, nil, target
 	clear(r.eraChange.futureMessages)
 	r.catchUp.Start(r.now, target)

@@ -59,7 +59,8 @@ func (r *Replica) isAbstaining() bool {
 // isAbleToVote reports whether a lease would make this process vote.
 func (r *Replica) isAbleToVote() bool {
 	isCurrent := !r.catchUp.IsActive() || (r.standby.isActive && r.catchUp.IsCaughtUp())
-	return isCurrent && r.isStarted() && r.getProvenEra() == r.era && r.getStoreEra() == r.era &&
+	hasEarlierEras := r.checkpoint == nil || r.config.Store.GetLastCommit().Height >= r.checkpoint.Block.Height
+	return isCurrent && r.isStarted() && r.getProvenEra() == r.era && hasEarlierEras &&
 		r.reports.haltReason == "" && !r.isBanned() && !r.needsUpgrade() && !r.config.IsRebuilding && !r.config.IsRetired
 }
 

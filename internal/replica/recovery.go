@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"fmt"
-
-	"github.com/bulrush-network/bulrush/internal/chain"
-)
+import "github.com/bulrush-network/bulrush/internal/chain"
 
 // replayPayload restores one payload record of the log. After a loss of blocks it may be the network's only copy.
 func (r *Replica) replayPayload(height chain.Height, blockID chain.Hash, encoded []byte) {
@@ -13,17 +9,6 @@ func (r *Replica) replayPayload(height chain.Height, blockID chain.Hash, encoded
 		r.payloads.entries[blockID] = &payloadEntry{height: height, encoded: encoded, isLogged: true}
 	} else if !store.HasBlock(height) {
 		r.payloads.unstored[blockID] = encoded
-	}
-}
-
-// restoreCheckpoint copies the log's checkpoint to a store that has lost it and is not below it.
-func (r *Replica) restoreCheckpoint() {
-	store := r.config.Store
-	if r.getStoreEra() >= getEraAfter(r.checkpoint) || r.checkpoint.Block.Height > store.GetLastCommit().Height {
-		return
-	}
-	if err := store.SaveCheckpoint(r.checkpoint); err != nil {
-		r.recordFailure(fmt.Errorf("restore the checkpoint of era %d from the log: %w", r.checkpoint.Block.Era, err))
 	}
 }
 

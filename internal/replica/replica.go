@@ -324,7 +324,8 @@ func (r *Replica) advanceCore() bool {
 		r.core.ReleaseRecord(record)
 	}
 	r.logCoreProofs(&output)
-	if output.MustSync || len(output.Evidence) != 0 || (!output.IsBlocking && r.finalHeights != r.syncedHeights) {
+	// The rotation after a checkpoint makes the heights durable.
+	if output.MustSync || len(output.Evidence) != 0 || (!output.IsBlocking && output.Checkpoint == nil && r.finalHeights != r.syncedHeights) {
 		r.jobs.hasPostponedTasks = !skipsInbox && (output.IsBlocking || len(output.Payloads)+len(output.FinalBlocks) != 0)
 		r.startSync(func() {
 			r.sendOutput(&output)
@@ -339,6 +340,8 @@ func (r *Replica) advanceCore() bool {
 	r.deadline = min(r.deadline, output.Deadline)
 	if r.err == nil && r.proofs.hasUnsynced {
 		r.startSync(func() {})
+	} else if r.err == nil {
+		r.advanceEraStorage()
 	}
 	return false
 }
@@ -374,7 +377,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 	r.releaseProofs()
 	r.assembler.Prune(r.era, max(r.core.GetRound(), prunedShardRounds)-prunedShardRounds)
 	if output.Checkpoint != nil {
-		r.finishEra(output.Checkpoint, true)
+		r.finishEra(output.Checkpoint)
 	}
 }
 

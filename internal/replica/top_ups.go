@@ -33,7 +33,11 @@ type topUpState struct {
 // scheduleTopUps follows each forward. A late validator, which forwards to two leaders, sends no top-up.
 func (r *Replica) scheduleTopUps(forward consensus.Forward) {
 	r.topUps = topUpState{era: r.era, round: forward.Round, leader: forward.Leaders[0], startedAt: forward.DueAt, sentAt: r.now}
-	if leader, _ := r.core.FindLeader(); len(forward.Leaders) == 1 && leader == forward.Leaders[0] {
+	leader, found := r.core.FindNextEraLeader()
+	if !found {
+		leader, _ = r.core.FindLeader()
+	}
+	if len(forward.Leaders) == 1 && leader == forward.Leaders[0] {
 		r.topUps.remainingPercents = topUpPercents[:]
 	}
 }

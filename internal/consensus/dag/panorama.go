@@ -215,6 +215,16 @@ func (d *DAG) AllowsRound(panorama *Panorama, round chain.Round) bool {
 	return round == panorama.MaxRound || (round == panorama.MaxRound+1 && d.Validators.IsQuorum(panorama.MaxRoundWeight))
 }
 
+// AllowsOpeningProposal reports whether a proposal of round 1 needs no units of round 0. The era's checkpoint is a quorum before it.
+func (d *DAG) AllowsOpeningProposal() bool {
+	return d.Start.Era > 0 && d.Start.Rules >= chain.RulesVersion2
+}
+
+// AllowsSlot is AllowsRound with the exception for an opening proposal.
+func (d *DAG) AllowsSlot(panorama *Panorama, slot chain.Slot) bool {
+	return d.AllowsRound(panorama, slot.GetRound()) || (slot == chain.NewSlot(1, chain.PhaseProposal) && d.AllowsOpeningProposal())
+}
+
 // coversPanorama reports whether every entry of upper covers the same entry of lower.
 func (d *DAG) coversPanorama(upper, lower *Panorama) bool {
 	return d.coversPanoramaExcept(upper, lower, -1)

@@ -142,7 +142,7 @@ func (d *DAG) checkBody(candidate *Candidate) (*checkedBody, error) {
 	if err != nil {
 		return nil, err
 	}
-	if panorama.MaxSlot > body.GetSlot() || !d.AllowsRound(panorama, body.Round) {
+	if panorama.MaxSlot > body.GetSlot() || !d.AllowsSlot(panorama, body.GetSlot()) {
 		return nil, newRuleError("V2", "a %s of round %d cites weight %d of round %d", body.Phase, body.Round, panorama.MaxRoundWeight, panorama.MaxRound)
 	}
 	vote := d.blocks[body.Vote]

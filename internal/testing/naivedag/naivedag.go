@@ -119,7 +119,8 @@ func (p Panorama) allowsSlot(graph *dag.DAG, previous *dag.Unit, body *chain.Hea
 	repeatsPhase := previous != nil && previous.Body.Round == body.Round &&
 		(previous.Body.Phase == chain.PhaseWitness) == (body.Phase == chain.PhaseWitness)
 	hasRound := body.Round == 0 || sumRound(body.Round) > 0 || graph.Validators.IsQuorum(sumRound(body.Round-1))
-	return hasRound && !citesLater && !repeatsPhase
+	opensEra := graph.Start.Era > 0 && graph.Start.Rules >= chain.RulesVersion2 && body.Round == 1 && body.Phase == chain.PhaseProposal
+	return (hasRound || opensEra) && !citesLater && !repeatsPhase
 }
 
 func (p Panorama) sumSupport(graph *dag.DAG, block *dag.Block) chain.Weight {

@@ -167,7 +167,7 @@ func TestLaggingValidatorExecutesItsLoggedPayloadsUpToACheckpoint(t *testing.T) 
 			r.runWhen(func() bool {
 				return min(r.nodes[0].getStatus().Era, r.nodes[1].getStatus().Era, r.nodes[2].getStatus().Era) == 1
 			}, func() {
-				if height >= r.nodes[0].store.GetLatestCheckpoint().Block.Height {
+				if height >= r.nodes[0].getDAG().Genesis.Height {
 					t.Errorf("validator 3 stopped at height %d, expected a height below the checkpoint", height)
 				}
 				r.restartWithLosses(t, "blocks", "blocks", "blocks")

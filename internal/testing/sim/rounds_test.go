@@ -27,7 +27,7 @@ func TestDifferentCertificatesStartOneEra(t *testing.T) {
 			return len(certificates) < 2 && (isLastBundle || message[0] == wire.KindCheckpoint)
 		}
 		for _, subject := range r.nodes {
-			r.runWhen(func() bool { return subject.getStatus().Era == 1 }, func() {
+			r.runWhen(func() bool { return subject.getStatus().Era == 1 && subject.store.GetLatestCheckpoint() != nil }, func() {
 				certificates[string(subject.store.GetLatestCheckpoint().Certificate.Append(nil))] = true
 				eraIDs[subject.replica.GetCore().GetDAG().Start.ID] = true
 			})

@@ -80,7 +80,7 @@ func (b *Builder) Build(draft Draft) *dag.Candidate {
 		vote = panorama.Majority
 	}
 	body := &chain.HeaderBody{
-		EraID: graph.Start.ID, Round: draft.Round, Phase: draft.Phase,
+		Era: graph.Start.Era, EraID: graph.Start.ID, Round: draft.Round, Phase: draft.Phase,
 		PanoramaHash: hasher.ComputeHash(), Vote: vote.ID, Finalized: cmp.Or(draft.Finalized, graph.Genesis).ID,
 	}
 	candidate := &dag.Candidate{Header: chain.Header{Body: body, Creator: creator}, Citations: citations, Window: draft.Window}
@@ -88,7 +88,7 @@ func (b *Builder) Build(draft Draft) *dag.Candidate {
 		candidate.Header.Sequence, candidate.Header.Previous = previous.Sequence+1, previous.ID
 	}
 	if draft.Phase == chain.PhaseProposal {
-		candidate.Block = &chain.Block{EraID: graph.Start.ID, Rules: graph.Start.Rules, Height: vote.Height + 1, Parent: vote.ID, Round: draft.Round, Proposer: creator}
+		candidate.Block = &chain.Block{Era: graph.Start.Era, EraID: graph.Start.ID, Rules: graph.Start.Rules, Height: vote.Height + 1, Parent: vote.ID, Round: draft.Round, Proposer: creator}
 	}
 	if draft.Proposal != nil {
 		reference := &dag.ProposalReference{Proposer: draft.Proposal.Creator, Sequence: draft.Proposal.Sequence,

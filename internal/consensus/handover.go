@@ -1,0 +1,90 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
+)
+
+// Handover passes the round state of a finished era to the next, so that the first round of that era runs like any other:
+//  1. A validator that names the last block as finalized forwards its entries to the next era's first leader.
+//  2. The collector of the checkpoint sends it to that leader first.
+//  3. That leader proposes at once. The checkpoint stands in for the quorum of round 0 (rule V2).
+//  4. The others start in round 1. They sign a unit of round 0 only if the leader fails, for the quorum of a backup.
+//
+// It affects only speed. journal/decisions/era-handover.md has the measurements.
+type Handover struct {
+	// leaders are those of round 1, in the order in which the validator awaits them.
+	leaders []chain.ValidatorIndex
+	// missCounts has, by validator, the number of the era's last bundleCount bundles in which it was not on time.
+	missCounts  []int
+	bundleCount int
+}
+
+// wasTimely reports whether validator was on time in one of the last bundles. Without a handover, every validator was.
+func (h *Handover) wasTimely(validator chain.ValidatorIndex) bool {
+	return h == nil || h.missCounts[validator] < max(h.bundleCount, 1)
+}
+
+func (h *Handover) wasUnsteady(validator chain.ValidatorIndex) bool {
+	return h != nil && h.missCounts[validator] >= minUnsteadyMissCount
+}
+
+// GetHandover returns the handover to the next era. It is set once Advance has returned a checkpoint.
+func (c *Core) GetHandover() *Handover { return c.nextEra }
+
+// prepareHandover sets c.nextEra once. last is the era's last block, which is final and executed.
+// The result depends only on the bundles up to the round after last, so validators that are a round apart agree on it.
+func (c *Core) prepareHandover(last *dag.Block) {
+	if c.nextEra != nil {
+		return
+	}
+	bundles := c.listRecentBundles(max(last.Header.Round+1, max(c.round, rankingLag)-rankingLag))
+	handover := &Handover{missCounts: make([]int, c.validators.Len()), bundleCount: len(bundles)}
+	for index := range handover.missCounts {
+		handover.missCounts[index] = c.countMissedBundles(chain.ValidatorIndex(index), bundles)
+	}
+	start := c.config.Network.GetEraStart(&chain.Checkpoint{Block: last.Header, Certificate: &chain.Certificate{Commit: c.commits[last]}})
+	handover.leaders = slices.DeleteFunc(slices.Clone(schedule.New(c.config.Network, start).GetLeaders(1)), c.graph.IsFaulty)
+	countPenalty := func(leader chain.ValidatorIndex) int {
+		if !handover.wasTimely(leader) {
+			return timelyRounds
+		}
+		return handover.missCounts[leader] / minUnsteadyMissCount
+	}
+	slices.SortStableFunc(handover.leaders, func(first, second chain.ValidatorIndex) int {
+		return countPenalty(first) - countPenalty(second)
+	})
+	c.nextEra = handover
+}
+
+// FindNextEraLeader returns the first leader of the next era, once this node has seen the era's last block become final.
+func (c *Core) FindNextEraLeader() (leader chain.ValidatorIndex, found bool) {
+	if c.nextEra == nil {
+		return 0, false
+	}
+	return getFirst(c.nextEra.leaders)
+}
+
+func (c *Core) leadsNextEra() bool {
+	leader, found := c.FindNextEraLeader()
+	return found && leader == c.config.Self
+}
+
+// skipsRoundZero reports whether the era begins with the proposal of a leader that has collected no units.
+func (c *Core) skipsRoundZero() bool {
+	return c.config.Handover != nil && c.graph.AllowsOpeningProposal()
+}
+
+// mustOpenEra reports whether this node is that leader, and its turn is not over.
+func (c *Core) mustOpenEra() bool {
+	leader, found := getFirst(c.leaders)
+	return c.round == 1 && c.skipsRoundZero() && found && leader == c.config.Self && len(c.proposals[1]) == 0
+}
+
+// isOpeningProposal reports whether unit is a proposal without a bundle, which says nothing about who is on time.
+func (c *Core) isOpeningProposal(unit *dag.Unit) bool {
+	return unit.Body.GetSlot() == chain.NewSlot(1, chain.PhaseProposal) && !c.validators.IsQuorum(unit.Panorama.MaxRoundWeight)
+}
