@@ -135,7 +135,7 @@ function readCommit(reader) {
   if (fields.outcomeCount >= EXTENDED_COMMIT_FLAG) {
     fields.outcomeCount -= EXTENDED_COMMIT_FLAG;
     extension.timeMs = reader.readUnsigned(8);
-    reader.readBytes(4 + 32 + 32 + KEY_BYTES); // epoch, next_epoch_hash, state_root, seal_end
+    reader.readBytes(32 + 32 + KEY_BYTES); // next_validators_hash, state_root, seal_end
     extension.sealRoot = reader.readHash();
   }
   return { ...fields, ...extension, hash: computeHash(DOMAINS.commit, reader.getBytesFrom(startOffset)) };

@@ -11,10 +11,12 @@ import (
 const (
 	// MinCommitSize is the size of an encoded Commit of rules versions 0 and 1.
 	MinCommitSize = 8 + 3*32 + 4 + 8 + 32
-	// MaxCommitSize is the size of an encoded Commit from rules version 2 on.
+	// MaxCommitSize is the size of an encoded Commit after epoch 0.
 	MaxCommitSize = MinCommitSize + 2*8 + 4 + 4*32
 	// extendedFlag is set in the encoded outcome count of a commit with IsExtended.
 	extendedFlag = 1 << 31
+	// epochFlag is also set if the commit ends with an epoch, which it does after epoch 0.
+	epochFlag = 1 << 30
 )
 
 // Commit is the result of executing one block. Commits form a hash chain, so
@@ -81,16 +83,23 @@ func (c *Commit) Append(buffer []byte) []byte {
 	if c.IsExtended {
 		countAndFlag |= extendedFlag
 	}
+	if c.Epoch != 0 {
+		countAndFlag |= epochFlag
+	}
 	buffer = binary.BigEndian.AppendUint32(buffer, countAndFlag)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(c.SnapshotHeight))
 	buffer = append(buffer, c.SnapshotRoot[:]...)
 	if !c.IsExtended {
 		return buffer
 	}
-	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(c.Time)), uint32(c.Epoch))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(c.Time))
 	buffer = append(append(buffer, c.NextEpochHash[:]...), c.StateRoot[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, c.SealEndTime)
-	return append(append(buffer, c.SealEndID[:]...), c.SealRoot[:]...)
+	buffer = append(append(buffer, c.SealEndID[:]...), c.SealRoot[:]...)
+	if c.Epoch == 0 {
+		return buffer
+	}
+	return binary.BigEndian.AppendUint32(buffer, uint32(c.Epoch))
 }
 
 // ReadCommit reads one commit.
@@ -102,9 +111,15 @@ func ReadCommit(reader *codec.Reader) Commit {
 	}
 	if commit.OutcomeCount&extendedFlag != 0 {
 		commit.OutcomeCount &^= extendedFlag
-		commit.IsExtended, commit.Time, commit.Epoch = true, readTimestamp(reader), Epoch(reader.ReadUint32())
+		commit.IsExtended, commit.Time = true, readTimestamp(reader)
 		commit.NextEpochHash, commit.StateRoot = ReadHash(reader), ReadHash(reader)
 		commit.SealEndTime, commit.SealEndID, commit.SealRoot = reader.ReadUint64(), ReadHash(reader), ReadHash(reader)
+	}
+	if commit.IsExtended && commit.OutcomeCount&epochFlag != 0 {
+		commit.OutcomeCount &^= epochFlag
+		if commit.Epoch = Epoch(reader.ReadUint32()); commit.Epoch == 0 {
+			reader.Failf("commit at height %d has the epoch flag, but epoch 0", commit.Height)
+		}
 	}
 	return commit
 }

@@ -139,8 +139,8 @@ type Network struct {
 	Membership any
 }
 
-// GetEpochHash returns EpochHash, or the chain id in epoch 0.
-func (n *Network) GetEpochHash() Hash { return cmp.Or(n.EpochHash, n.ChainID) }
+// GetEpochHash returns EpochHash, or the hash of the validator set in epoch 0.
+func (n *Network) GetEpochHash() Hash { return cmp.Or(n.EpochHash, n.Validators.Hash) }
 
 // FindByHeight returns the epoch, n or an earlier one, that the block at height belongs to if n is the latest.
 func (n *Network) FindByHeight(height Height) *Network {

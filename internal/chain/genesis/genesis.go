@@ -133,16 +133,12 @@ func (d *Document) BuildNetwork() (*chain.Network, error) {
 	if err := d.Accounts.validateFields(); err != nil {
 		return nil, err
 	}
-	return &chain.Network{ChainID: d.computeChainID(), Validators: validators, Parameters: d.Parameters, PredecessorChainID: d.PredecessorChainID}, nil
-}
-
-// BuildState returns the membership of epoch 0. network is the result of BuildNetwork.
-func (d *Document) BuildState(network *chain.Network) *membership.State {
+	network := &chain.Network{ChainID: d.computeChainID(), Validators: validators, Parameters: d.Parameters, PredecessorChainID: d.PredecessorChainID}
 	members := make([]membership.Member, len(d.Validators))
 	for index, validator := range d.Validators {
 		members[index] = membership.Member{Name: validator.Name, OperatorKey: validator.OperatorKey, Address: validator.Address}
 	}
-	return membership.NewGenesisState(network, members, d.Governance)
+	return membership.NewGenesisState(network, members, d.Governance).Network, nil
 }
 
 // validateDefinition checks every field but Accounts.

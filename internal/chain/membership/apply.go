@@ -38,12 +38,16 @@ func (s *State) SelectChanges(pending []*Change, context Context) (selected []*C
 	return selected
 }
 
+var vacantMember = Member{Key: chain.VacantKey}
+
 // draft is the state of the next epoch while changes are applied to it. Its Network is still the previous one.
 type draft struct {
 	State
 	context    Context
 	parameters chain.Parameters
 	isHalted   bool
+	// cleanIndexes lists the added and the reinstated validators, which start without bans or strikes.
+	cleanIndexes []int
 	// isCertified is set in the replay of a transition. It skips the rules that need the standings, which a transition lacks.
 	isCertified bool
 }
@@ -51,16 +55,12 @@ type draft struct {
 func (s *State) beginDraft(context Context) *draft {
 	next := &draft{State: *s, context: context, parameters: s.Network.Parameters, isHalted: s.Network.IsHalted}
 	next.Changes, next.Spends = nil, nil
-	next.PreviousIndexes, next.IsReinstated = make([]int, len(s.Members)), make([]bool, len(s.Members))
-	for index := range next.PreviousIndexes {
-		next.PreviousIndexes[index] = index
-	}
 	return next.cloneDraft()
 }
 
 func (d *draft) cloneDraft() *draft {
 	clone := *d
-	clone.Members, clone.PreviousIndexes, clone.IsReinstated = slices.Clone(d.Members), slices.Clone(d.PreviousIndexes), slices.Clone(d.IsReinstated)
+	clone.Members, clone.cleanIndexes = slices.Clone(d.Members), slices.Clip(d.cleanIndexes)
 	clone.Changes, clone.Spends, clone.retiredKeys = slices.Clip(d.Changes), slices.Clip(d.Spends), slices.Clip(d.retiredKeys)
 	return &clone
 }
@@ -130,8 +130,7 @@ func (d *draft) applyAction(action *Action) error {
 		if _, found := d.FindMember(action.Name); found {
 			return refuse(CauseConflict, "there is already a validator named %s", action.Name)
 		}
-		d.Members = append(d.Members, Member{Name: action.Name, Key: action.Key, Weight: action.Weight, OperatorKey: action.OperatorKey, Address: action.Address})
-		d.PreviousIndexes, d.IsReinstated = append(d.PreviousIndexes, NoIndex), append(d.IsReinstated, false)
+		d.addMember(Member{Name: action.Name, Key: action.Key, Weight: action.Weight, OperatorKey: action.OperatorKey, Address: action.Address})
 	case SetParameter:
 		if err := setParameter(&d.parameters, action.Name, action.Value); err != nil {
 			return refuse(CauseConflict, "%v", err)
@@ -148,6 +147,15 @@ func (d *draft) applyAction(action *Action) error {
 	return nil
 }
 
+// addMember takes the lowest vacant index, or appends.
+func (d *draft) addMember(member Member) {
+	index := slices.Index(d.Members, vacantMember)
+	if index < 0 {
+		index, d.Members = len(d.Members), append(d.Members, member)
+	}
+	d.Members[index], d.cleanIndexes = member, append(d.cleanIndexes, index)
+}
+
 func (d *draft) updateMember(action *Action) error {
 	index, found := d.FindMember(action.Name)
 	if !found {
@@ -155,9 +163,7 @@ func (d *draft) updateMember(action *Action) error {
 	}
 	member := &d.Members[index]
 	if action.Kind == RemoveValidator || action.Kind == Leave {
-		d.retiredKeys = append(d.retiredKeys, member.Key)
-		d.Members, d.PreviousIndexes = slices.Delete(d.Members, index, index+1), slices.Delete(d.PreviousIndexes, index, index+1)
-		d.IsReinstated = slices.Delete(d.IsReinstated, index, index+1)
+		d.retiredKeys, *member = append(d.retiredKeys, member.Key), vacantMember
 		return nil
 	}
 	if action.Key != zeroKey {
@@ -172,7 +178,9 @@ func (d *draft) updateMember(action *Action) error {
 	if action.Kind == RotateKey {
 		member.nextOperatorTime = d.context.Time.ToSeconds() + d.parameters.GetChurnPeriodSeconds()
 	}
-	d.IsReinstated[index] = d.IsReinstated[index] || action.Kind == ReinstateValidator
+	if action.Kind == ReinstateValidator {
+		d.cleanIndexes = append(d.cleanIndexes, index)
+	}
 	return nil
 }
 
@@ -213,5 +221,11 @@ func (d *draft) finishState() (*State, error) {
 	network.FirstEra, network.FirstHeight, network.StartTime = d.context.Era+1, d.context.Height+1, d.context.Time
 	next.step = encodeStep(d.Network, &network, EncodeChanges(d.Changes))
 	next.Network = linkEpoch(d.Network, &network, next.step)
+	network.Membership = &next
+	for index, key := range d.Network.Validators.Keys {
+		if member := &d.Members[index]; member.Key != key && member.Weight != 0 && !slices.Contains(d.cleanIndexes, index) {
+			network.RotatedIndexes = append(network.RotatedIndexes, chain.ValidatorIndex(index))
+		}
+	}
 	return &next, nil
 }

@@ -89,7 +89,7 @@ func (d *draft) checkOperatorAuthority(change *Change) error {
 		return nil
 	}
 	// Otherwise the thief of a key, or its owner, could prepare to escape the ban.
-	if previous := d.PreviousIndexes[index]; !d.isCertified && previous != NoIndex && d.context.Banned[previous] && !d.IsReinstated[index] {
+	if !d.isCertified && !slices.Contains(d.cleanIndexes, index) && d.context.Banned[index] {
 		return refuse(CauseConflict, "validator %s is banned, so only %s changes its keys", member.Name, ReinstateValidator)
 	}
 	if d.context.Time.ToSeconds() < member.nextOperatorTime {

@@ -17,7 +17,7 @@ const (
 	// MaxBlockChanges limits the changes of one block.
 	MaxBlockChanges = 64
 	// MaxChangesSize limits the output of EncodeChanges. An adoption that chain.MaxValidators have signed fits.
-	MaxChangesSize = 128 << 10
+	MaxChangesSize = chain.MaxBlockChangesSize
 	// MaxSpendAmount is the highest amount of a transfer.
 	MaxSpendAmount = 1<<63 - 1
 

@@ -22,8 +22,6 @@ const (
 	MaxGovernanceKeys = 64
 	// MaxAddressLength limits the length of a host:port address.
 	MaxAddressLength = 255
-	// NoIndex is the entry of State.PreviousIndexes for a validator that has just been added.
-	NoIndex = -1
 )
 
 var (
@@ -89,7 +87,7 @@ func readGovernance(reader *codec.Reader) Governance {
 	return governance
 }
 
-// Member is one validator. Its name identifies it across changes of its key and index.
+// Member is one validator. It keeps its name and its index when its key changes. A vacant index has chain.VacantKey and no name.
 type Member struct {
 	Name   string
 	Key    chain.PublicKey
@@ -112,7 +110,7 @@ type Spend struct {
 // State is the membership of one epoch. It is immutable.
 type State struct {
 	Network *chain.Network
-	// Members has the order of Network.Validators. A removal keeps the order of the others, and an addition appends.
+	// Members has the order of Network.Validators.
 	Members    []Member
 	Governance Governance
 	// NextSequence is the sequence number of the next change of the governance keys.
@@ -122,11 +120,7 @@ type State struct {
 
 	// Changes are those that began the epoch.
 	Changes []*Change
-	// PreviousIndexes holds each member's index in the previous epoch, or NoIndex. The member's key may have changed.
-	PreviousIndexes []int
-	// IsReinstated marks the members whose standing does not carry over from that index.
-	IsReinstated []bool
-	Spends       []Spend
+	Spends  []Spend
 
 	governanceChurn, operatorChurn churnBudget
 	// retiredKeys are the consensus keys of earlier epochs that have left the set.
@@ -135,7 +129,7 @@ type State struct {
 	step []byte
 }
 
-// NewGenesisState returns the state of epoch 0. members has the order of network.Validators,
+// NewGenesisState returns the state of epoch 0, and sets network.Membership. members has the order of network.Validators,
 // whose keys and weights replace its own. If it is nil, the validators are named by their indexes.
 func NewGenesisState(network *chain.Network, members []Member, governance Governance) *State {
 	state := &State{Network: network, Members: make([]Member, network.Validators.Len()), Governance: governance}
@@ -147,12 +141,21 @@ func NewGenesisState(network *chain.Network, members []Member, governance Govern
 		member.Key, member.Weight = network.Validators.Keys[index], network.Validators.Weights[index]
 		state.Members[index] = member
 	}
+	network.Membership = state
 	return state
+}
+
+// GetState returns the state of network. Without one, network is treated as a genesis without names and governance keys.
+func GetState(network *chain.Network) *State {
+	if state, found := network.Membership.(*State); found {
+		return state
+	}
+	return NewGenesisState(new(*network), nil, Governance{})
 }
 
 // FindMember returns the index of the validator with name, ignoring letter case.
 func (s *State) FindMember(name string) (index int, found bool) {
-	index = slices.IndexFunc(s.Members, func(member Member) bool { return strings.EqualFold(member.Name, name) })
+	index = slices.IndexFunc(s.Members, func(member Member) bool { return member.Weight != 0 && strings.EqualFold(member.Name, name) })
 	return index, index >= 0
 }
 

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -28,12 +29,10 @@ func encodeStep(previous, next *chain.Network, changes []byte) []byte {
 	}
 	step = codec.AppendCount(step, next.Validators.Len())
 	for index, key := range next.Validators.Keys {
-		if previousIndex, found := previous.Validators.FindIndex(key); found {
-			step = codec.AppendCount(step, int(previousIndex)+1)
-		} else {
-			step = append(codec.AppendCount(step, 0), key[:]...)
+		if key == *previous.Validators.GetKey(chain.ValidatorIndex(index)) {
+			key = zeroKey
 		}
-		step = binary.AppendUvarint(step, uint64(next.Validators.Weights[index]))
+		step = binary.AppendUvarint(appendOptionalKey(step, key), uint64(next.Validators.Weights[index]))
 	}
 	return codec.AppendPrefixed(step, changes)
 }
@@ -51,13 +50,12 @@ func decodeStep(previous *chain.Network, step []byte) (_ *chain.Network, changes
 		}
 	}
 	count := reader.ReadCount(chain.MaxValidators, 2)
+	if count < previous.Validators.Len() {
+		reader.Failf("the set has %d indexes, expected at least %d", count, previous.Validators.Len())
+	}
 	keys, weights := make([]chain.PublicKey, count), make([]chain.Weight, count)
 	for index := range count {
-		if reference := reader.ReadUvarint(uint64(previous.Validators.Len())); reference == 0 {
-			keys[index] = readKey(reader)
-		} else {
-			keys[index] = previous.Validators.Keys[reference-1]
-		}
+		keys[index] = cmp.Or(readOptionalKey(reader), *previous.Validators.GetKey(chain.ValidatorIndex(index)))
 		weights[index] = chain.Weight(reader.ReadUvarint(uint64(chain.MaxTotalWeight)))
 	}
 	changes = reader.ReadPrefixed(MaxChangesSize)
@@ -76,7 +74,8 @@ func decodeStep(previous *chain.Network, step []byte) (_ *chain.Network, changes
 // linkEpoch sets the number and the hash of next, the epoch that step derives from previous, and returns next.
 func linkEpoch(previous, next *chain.Network, step []byte) *chain.Network {
 	previousHash := previous.GetEpochHash()
-	next.Epoch, next.EpochHash = previous.Epoch+1, chain.HashParts(chain.DomainEpoch, previousHash[:], step)
+	next.Previous, next.RotatedIndexes, next.Membership = previous, nil, nil
+	next.Epoch, next.EpochHash = previous.Epoch+1, chain.HashParts(chain.DomainEpoch, previous.ChainID[:], previousHash[:], step)
 	if next.Validators.Hash == previous.Validators.Hash {
 		next.Validators = previous.Validators
 	}

@@ -196,7 +196,7 @@ func TestCommitGoldenVector(t *testing.T) {
 	_, activated := generateChain(t, 12, 30)
 	for expected, l := range map[string]*Ledger{
 		"34cbcef9098ebba9aba3072d238b1861ef395fb6b8c2803f700d8a0e0c7db2e7": released,
-		"4ad58c470c8bf44bef4b97d8d456a632e4fe16a1b1ef9fe19903b6fb080137d4": activated,
+		"156b7bd0c1376cdaa514da4caf2350c9f1f33b5aa7c6196270e4ec3576827870": activated,
 	} {
 		if commit := l.GetLastCommit(); commit.ComputeHash().String() != expected {
 			t.Errorf("commit hash is %s, expected %s", commit.ComputeHash(), expected)

@@ -129,7 +129,7 @@ func decodeCommit(encoded []byte) (decoded commit) {
 	decoded.countAndFlag = d.readUint32()
 	d.readBytes(8 + 32) // snapshot_height and snapshot_root
 	decoded.timeMs = d.readUint64()
-	d.readBytes(4 + 32 + 32) // epoch, next_epoch_hash and state_root
+	d.readBytes(32 + 32) // next_validators_hash and state_root
 	decoded.sealEnd, decoded.sealRoot = d.readBytes(keySize), d.readBytes(32)
 	return decoded
 }
