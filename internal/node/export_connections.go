@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -10,6 +11,7 @@ import (
 type offlineConnections struct{}
 
 func (offlineConnections) SetIdentity(transport.Identity)       {}
+func (offlineConnections) SetNetwork(*chain.Network)            {}
 func (offlineConnections) SetLeaseHolders([]transport.Identity) {}
 func (offlineConnections) IsStandbyAt(transport.PeerID) bool    { return false }
 func (offlineConnections) FindStandbyValidator(transport.PeerID) (transport.PeerID, bool) {

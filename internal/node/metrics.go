@@ -14,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
@@ -210,7 +211,7 @@ func (n *node) collectStorage(w *metricWriter) {
 func (n *node) collectPeers(w *metricWriter) {
 	for _, peer := range n.mesh.ListPeers() {
 		// No validator name contains a colon.
-		labels := []string{"peer", "observer:" + strconv.Itoa(int(peer.ID)-n.home.Network.Validators.Len())}
+		labels := []string{"peer", "observer:" + strconv.Itoa(int(peer.ID-transport.FirstObserverID))}
 		if peer.IsValidator {
 			labels[1] = n.getValidatorName(chain.ValidatorIndex(peer.ID))
 		}

@@ -45,6 +45,7 @@ func (*testHost) IsConnected(transport.PeerID) bool { return true }
 func (*testHost) BanPeer(transport.PeerID)          {}
 
 func (h *testHost) SetIdentity(own transport.Identity)                    { h.identity = own }
+func (*testHost) SetNetwork(*chain.Network)                               {}
 func (*testHost) SetLeaseHolders([]transport.Identity)                    {}
 func (*testHost) IsStandbyAt(transport.PeerID) bool                       { return false }
 func (*testHost) ReplacePeer(transport.PeerID)                            {}

@@ -44,13 +44,13 @@ var errPendingLimit = errors.New("too many unauthenticated connections")
 //     and then waits for the rate of all validators (pacing.go).
 //  3. Observers' handshakes have a rate per source address and, unless they have a lease, a common one.
 type admission struct {
-	maxPendingCount int
 	observerLimiter *rate.Limiter
 	sourceSeed      maphash.Seed
 
-	mutex          sync.Mutex
-	pending        list.List
-	sourceLimiters [sourceBucketCount]*rate.Limiter
+	mutex           sync.Mutex
+	maxPendingCount int
+	pending         list.List
+	sourceLimiters  [sourceBucketCount]*rate.Limiter
 }
 
 func newAdmission(validatorCount int) *admission {
@@ -58,6 +58,12 @@ func newAdmission(validatorCount int) *admission {
 		maxPendingCount: validatorCount + extraPendingCount, sourceSeed: maphash.MakeSeed(),
 		observerLimiter: rate.NewLimiter(observerHandshakeRate, observerHandshakeBurst),
 	}
+}
+
+func (a *admission) setValidatorCount(validatorCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.maxPendingCount = validatorCount + extraPendingCount
 }
 
 func (a *admission) addPending(link *connection) *list.Element {
@@ -129,16 +135,22 @@ func (m *Mesh) handleInbound(link *connection, pendingElement *list.Element) err
 	if err != nil {
 		return err
 	}
-	if received.dialer == observerIndex {
+	table := m.table.Load()
+	dialer, err := m.findDialer(table, &received)
+	if received.epoch < table.network.Epoch && (dialer == nil || err != nil) {
+		return m.serveEpochs(link, received.epoch)
+	} else if err != nil {
+		return err
+	}
+	if dialer == nil {
 		leasedSlot, err := m.admitObserver(link.socket.getSource())
 		if err != nil {
 			return err
 		}
-		return m.authenticateObserver(link, received.session, leasedSlot)
+		return m.authenticateObserver(link, &received, leasedSlot)
 	}
-	dialer := m.peers[received.dialer]
 	grantSignal := make(chan struct{})
-	if err := m.admitValidator(link, dialer, &received, grantSignal); err != nil {
+	if err := m.admitValidator(link, dialer, grantSignal); err != nil {
 		return err
 	}
 	m.admission.removePending(pendingElement)
@@ -166,7 +178,7 @@ func (m *Mesh) handleInbound(link *connection, pendingElement *list.Element) err
 	return err
 }
 
-// readPreamble returns a preamble that is addressed to this node and names an observer or a valid index.
+// readPreamble returns a preamble of this chain.
 func (m *Mesh) readPreamble(source *socket) (preamble, error) {
 	buffer := make([]byte, prefetchSize)
 	count, err := io.ReadAtLeast(source, buffer, preambleSize)
@@ -180,14 +192,34 @@ func (m *Mesh) readPreamble(source *socket) (preamble, error) {
 		return preamble{}, reason
 	case received.chainID != m.config.Network.ChainID:
 		return preamble{}, refusalChain
-	case received.target != m.selfIndex:
-		return preamble{}, refusalTarget
-	case received.dialer != observerIndex && int(received.dialer) >= m.config.Network.Validators.Len():
-		return preamble{}, refusalMalformed
-	case received.dialer == m.selfIndex:
-		return preamble{}, refusalSelf
 	}
 	return received, nil
+}
+
+// findDialer returns the validator whose tag received has, or nil for an observer.
+func (m *Mesh) findDialer(table *peerTable, received *preamble) (*peer, error) {
+	switch {
+	case received.target != m.selfIndex:
+		return nil, refusalTarget
+	case received.dialer == observerIndex:
+		return nil, nil
+	case received.dialer == m.selfIndex:
+		return nil, refusalSelf
+	case *table.network.Validators.GetKey(chain.ValidatorIndex(received.dialer)) != chain.VacantKey:
+	case received.epoch > table.network.Epoch:
+		return nil, refusalTag
+	default:
+		return nil, refusalMalformed
+	}
+	dialer := table.peers[received.dialer]
+	key, err := dialer.getPreambleKey()
+	if err != nil {
+		return nil, err
+	}
+	if expected := received.computeTag(key); !hmac.Equal(expected[:], received.tag[:]) {
+		return nil, refusalTag
+	}
+	return dialer, nil
 }
 
 // admitObserver allows a handshake with source. leasedSlot is nil unless source has waited for a slot.
@@ -213,14 +245,7 @@ func (m *Mesh) admitObserver(source netip.Addr) (leasedSlot *peer, err error) {
 }
 
 // admitValidator queues link for its handshake, which may start once grantSignal is closed.
-func (m *Mesh) admitValidator(link *connection, dialer *peer, received *preamble, grantSignal chan struct{}) error {
-	key, err := dialer.getPreambleKey()
-	if err != nil {
-		return err
-	}
-	if expected := received.computeTag(key); !hmac.Equal(expected[:], received.tag[:]) {
-		return refusalTag
-	}
+func (m *Mesh) admitValidator(link *connection, dialer *peer, grantSignal chan struct{}) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	reason := dialer.findRefusal(m.getTime())

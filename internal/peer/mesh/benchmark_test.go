@@ -40,8 +40,8 @@ func BenchmarkRelay(b *testing.B) {
 				config := f.buildConfig(index)
 				config.Dial = refuseDials
 				receiver := f.startMesh(config, disableTimers)
-				receiver.peers[0].budget.own.bytes.SetLimit(rate.Inf)
-				receiver.peers[0].budget.own.messages.SetLimit(rate.Inf)
+				receiver.getPeers()[0].budget.own.bytes.SetLimit(rate.Inf)
+				receiver.getPeers()[0].budget.own.messages.SetLimit(rate.Inf)
 				receivers = append(receivers, receiver)
 				testutil.WaitUntil(b, testTimeout, "its dials have failed", func() bool { return receiver.GetStats().FailedDialCount == peerCount })
 			}

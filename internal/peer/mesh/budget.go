@@ -141,8 +141,18 @@ func newPeerBudget(validatorCount int, isValidator bool, shared *sharedBudgets) 
 			messageShare: newRateShare(shared.observerMessages, shared.observerSlotCount, guaranteedMessageBurst),
 		}
 	}
-	own := newRateLimits(max(totalByteRate/validatorCount, minByteRate), max(totalMessageRate/validatorCount, minMessageRate))
-	return &peerBudget{own: own, reserve: shared.reserve}
+	return &peerBudget{own: newRateLimits(computeValidatorRates(validatorCount)), reserve: shared.reserve}
+}
+
+func computeValidatorRates(validatorCount int) (byteRate, messageRate int) {
+	return max(totalByteRate/validatorCount, minByteRate), max(totalMessageRate/validatorCount, minMessageRate)
+}
+
+// setValidatorCount adapts the budget of a validator to a grown set.
+func (b *peerBudget) setValidatorCount(validatorCount int) {
+	byteRate, messageRate := computeValidatorRates(validatorCount)
+	b.own.bytes.SetLimit(rate.Limit(byteRate))
+	b.own.messages.SetLimit(rate.Limit(messageRate))
 }
 
 func (b *peerBudget) expectResponse(size int) {

@@ -7,7 +7,7 @@ const connectionKeySize = 32
 // GetConnectionKey returns a secret that only the two ends of the current connection to peer
 // know, or nil without a connection. Only one goroutine may call it.
 func (m *Mesh) GetConnectionKey(peer transport.PeerID) []byte {
-	link := m.peers[peer].connection.Load()
+	link := m.findPeer(peer).connection.Load()
 	if link == nil {
 		return nil
 	}

@@ -127,7 +127,7 @@ func TestPenaltyEndsAndBlockDoesNot(t *testing.T) {
 	}
 	testutil.WaitUntil(t, testTimeout, "the peer learns of its penalty", func() bool { return errors.Is(findPeerStats(meshes[1], 0).DialError, refusalPenalized) })
 	meshes[0].mutex.Lock()
-	meshes[0].peers[1].penalizedUntil -= maxPenalty - minPenalty
+	meshes[0].getPeers()[1].penalizedUntil -= maxPenalty - minPenalty
 	meshes[0].mutex.Unlock()
 	waitUntilConnected(t, meshes...)
 
@@ -144,7 +144,7 @@ func TestObserversShareBoundedSlots(t *testing.T) {
 	f := newFixture(t, 1)
 	validator := f.startValidators()[0]
 	var observers []*Mesh
-	for expectedID := transport.PeerID(1); expectedID <= 2; expectedID++ {
+	for expectedID := transport.FirstObserverID; expectedID < transport.FirstObserverID+2; expectedID++ {
 		observer := f.startMesh(f.buildObserverConfig())
 		observers = append(observers, observer)
 		testutil.WaitUntil(t, testTimeout, "the observer is connected", func() bool { return observer.IsConnected(0) })
@@ -267,7 +267,7 @@ func TestHandshakeLayouts(t *testing.T) {
 	sent := preamble{versions: versionRange{0, 3}, chainID: chain.Hash{7}, dialer: 1, target: 2, session: 3}
 	sent.tag = sent.computeTag(key)
 	const expectedPreamble = "424c52530003" + "0700000000000000000000000000000000000000000000000000000000000000" +
-		"00010002" + "0000000000000003" + "4d1e05ad26e895aac7b471dd1be907bd"
+		"00010002" + "0000000000000003" + "00000000" + "a5ffb5e978e048d658feea7cc3cb0c3f"
 	if encoded := hex.EncodeToString(sent.encodePreamble()); encoded != expectedPreamble {
 		t.Errorf("preamble is %s, expected %s", encoded, expectedPreamble)
 	}

@@ -48,8 +48,8 @@ func TestAdvertisedMappedWildcardIsNeitherRecordedNorDialed(t *testing.T) {
 	mesh, err := New(config)
 	testutil.RequireNoError(t, err)
 	local, _ := net.Pipe()
-	mesh.learnAddress(mesh.peers[0], &connection{socket: newSocket(local)}, wildcard)
-	if address := mesh.peers[0].address.HostPort; address != registered {
+	mesh.learnAddress(mesh.getPeers()[0], &connection{socket: newSocket(local)}, wildcard)
+	if address := mesh.getPeers()[0].address.HostPort; address != registered {
 		t.Errorf("address is %s, expected %s", address, registered)
 	}
 	// An earlier release may have stored it.

@@ -179,6 +179,7 @@ func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 	}
 	sent := preamble{
 		versions: m.versions, chainID: m.config.Network.ChainID, dialer: m.selfIndex, target: uint16(target.id), session: m.session,
+		epoch: m.getNetwork().Epoch,
 	}
 	if !m.isObserver() {
 		key, err := target.getPreambleKey()
@@ -193,6 +194,9 @@ func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 		return fmt.Errorf("send preamble: %w", err)
 	}
 	err = m.authenticateValidator(link, target)
+	if offer, found := errors.AsType[epochOffer](err); found {
+		return errors.Join(err, m.receiveEpochs(link, target, offer))
+	}
 	if errors.Is(err, refusalVersion) {
 		return fmt.Errorf("%w, and this node speaks %s", err, m.versions)
 	}

@@ -109,8 +109,8 @@ func waitUntilConnected(t testing.TB, meshes ...*Mesh) {
 func hasSingleConnection(local, remote *Mesh) bool {
 	local.mutex.Lock()
 	defer local.mutex.Unlock()
-	target := local.peers[remote.selfIndex]
-	link, reverse := target.connection.Load(), remote.peers[local.selfIndex].connection.Load()
+	target := local.getPeers()[remote.selfIndex]
+	link, reverse := target.connection.Load(), remote.getPeers()[local.selfIndex].connection.Load()
 	return link != nil && reverse != nil && link.generation == reverse.generation && !target.isDialing && target.inboundHandshake == nil
 }
 
@@ -137,7 +137,7 @@ func disableProbes(durations *timing) {
 func setMaxPenalty(mesh *Mesh, id transport.PeerID) {
 	mesh.mutex.Lock()
 	defer mesh.mutex.Unlock()
-	mesh.peers[id].penalty = maxPenalty
+	mesh.getPeers()[id].penalty = maxPenalty
 }
 
 // receiveData returns the next message that is not a notification.

@@ -78,8 +78,8 @@ func (m *Mesh) authenticateValidator(link *connection, target *peer) error {
 	if err != nil {
 		return err
 	}
-	if expected := m.config.Network.Validators.Keys[target.id]; key != expected {
-		return fmt.Errorf("peer has key %s, expected %s", key, expected)
+	if key != target.key {
+		return fmt.Errorf("peer has key %s, expected %s", key, target.key)
 	}
 	received, err := m.exchangeHellos(link, target.isLocalArbiter)
 	if err != nil {
@@ -87,6 +87,9 @@ func (m *Mesh) authenticateValidator(link *connection, target *peer) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.findPeer(target.id) != target {
+		return errKeyRetired
+	}
 	slot := m.selectSlot(target, link)
 	if slot == nil {
 		return errNoStandbySlot
@@ -95,12 +98,14 @@ func (m *Mesh) authenticateValidator(link *connection, target *peer) error {
 }
 
 // authenticateObserver runs the handshake and installs the connection in an observer slot. leasedSlot may be nil.
-func (m *Mesh) authenticateObserver(link *connection, session uint64, leasedSlot *peer) error {
+func (m *Mesh) authenticateObserver(link *connection, dialer *preamble, leasedSlot *peer) error {
 	key, err := m.runTLSHandshake(link)
 	if err != nil {
 		return err
 	}
-	if index, found := m.config.Network.Validators.FindIndex(key); found {
+	// A validator that a later epoch has removed may be the only one that holds the transition.
+	network, session := m.getNetwork(), dialer.session
+	if index, found := network.Validators.FindIndex(key); found && dialer.epoch <= network.Epoch {
 		return fmt.Errorf("validator %d dialed as an observer", index)
 	}
 	received, err := m.exchangeHellos(link, true)

@@ -45,8 +45,9 @@ type Inbox struct {
 	limit  inboxLimit
 	signal chan struct{}
 
-	mutex      sync.Mutex
-	queues     []peerQueue
+	mutex sync.Mutex
+	// queues is indexed by PeerID. It has nil for a peer that has sent nothing.
+	queues     []*peerQueue
 	readyPeers queue[transport.PeerID]
 	stats      InboxStats
 }
@@ -57,8 +58,19 @@ type InboxStats struct {
 	DroppedCount             uint64
 }
 
-func newInbox(peerCount int, limit inboxLimit, signal chan struct{}) *Inbox {
-	return &Inbox{limit: limit, signal: signal, queues: make([]peerQueue, peerCount)}
+func newInbox(limit inboxLimit, signal chan struct{}) *Inbox {
+	return &Inbox{limit: limit, signal: signal}
+}
+
+// getQueue creates the queue of id at the first call. The caller holds i.mutex.
+func (i *Inbox) getQueue(id transport.PeerID) *peerQueue {
+	if missingCount := int(id) + 1 - len(i.queues); missingCount > 0 {
+		i.queues = append(i.queues, make([]*peerQueue, missingCount)...)
+	}
+	if i.queues[id] == nil {
+		i.queues[id] = new(peerQueue)
+	}
+	return i.queues[id]
 }
 
 // GetSignal returns a channel that is ready after a message has arrived.
@@ -71,7 +83,7 @@ func (i *Inbox) Receive() (Message, bool) {
 	defer i.mutex.Unlock()
 	for i.readyPeers.length > 0 {
 		id := i.readyPeers.popFront()
-		source := &i.queues[id]
+		source := i.getQueue(id)
 		source.isListed = source.entries.length > 1
 		if source.isListed {
 			i.readyPeers.pushBack(id)
@@ -108,7 +120,7 @@ func (i *Inbox) popEntry(source *peerQueue) []byte {
 }
 
 func (i *Inbox) appendEntry(id transport.PeerID, entry inboxEntry) {
-	source := &i.queues[id]
+	source := i.getQueue(id)
 	source.entries.pushBack(entry)
 	source.bytes += len(entry.data)
 	i.stats.QueuedCount++
@@ -124,7 +136,7 @@ func (i *Inbox) appendEntry(id transport.PeerID, entry inboxEntry) {
 func (i *Inbox) pushNotification(id transport.PeerID) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if entries := &i.queues[id].entries; entries.length == 0 || entries.getBack().data != nil {
+	if entries := &i.getQueue(id).entries; entries.length == 0 || entries.getBack().data != nil {
 		i.appendEntry(id, inboxEntry{})
 	}
 }
@@ -134,7 +146,7 @@ func (i *Inbox) pushNotification(id transport.PeerID) {
 func (i *Inbox) pushMessage(link *connection, entry inboxEntry) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if link.peer.connection.Load() != link || i.isFull(&i.queues[link.peer.id]) {
+	if link.peer.connection.Load() != link || i.isFull(i.getQueue(link.peer.id)) {
 		entry.pool.releaseBytes(len(entry.data))
 		i.stats.DroppedCount++
 		return
@@ -142,11 +154,20 @@ func (i *Inbox) pushMessage(link *connection, entry inboxEntry) {
 	i.appendEntry(link.peer.id, entry)
 }
 
+// pushUnconnected queues data, which did not arrive on an established connection, unless the queue of id is full.
+func (i *Inbox) pushUnconnected(id transport.PeerID, data []byte) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if !i.isFull(i.getQueue(id)) {
+		i.appendEntry(id, inboxEntry{data: data})
+	}
+}
+
 // getSpaceSignal returns nil if the peer's queue has space, and otherwise a channel that is closed once it has.
 func (i *Inbox) getSpaceSignal(id transport.PeerID) <-chan struct{} {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	source := &i.queues[id]
+	source := i.getQueue(id)
 	if source.spaceSignal == nil && i.isFull(source) {
 		source.spaceSignal = make(chan struct{})
 	}
@@ -156,7 +177,7 @@ func (i *Inbox) getSpaceSignal(id transport.PeerID) <-chan struct{} {
 func (i *Inbox) discardMessages(id transport.PeerID) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for source := &i.queues[id]; source.entries.length > 0; {
+	for source := i.getQueue(id); source.entries.length > 0; {
 		i.popEntry(source)
 	}
 }

@@ -36,7 +36,7 @@ func TestWithheldLastBytesDoNotBlockAnHonestValidator(t *testing.T) {
 		defer cancel()
 		// The kind keeps these messages out of the live inbox.
 		frame := append(appendFrameHeader(nil, frameLive, hostileBytes), bytes.Repeat([]byte{transport.FirstCatchUpRequestKind}, hostileBytes)...)
-		for _, hostile := range mesh.peers[2 : 2+hostileCount] {
+		for _, hostile := range mesh.getPeers()[2 : 2+hostileCount] {
 			_, sink := startPipeReader(ctx, mesh, hostile, &goroutines)
 			goroutines.Go(func() {
 				for ctx.Err() == nil {
@@ -48,7 +48,7 @@ func TestWithheldLastBytesDoNotBlockAnHonestValidator(t *testing.T) {
 				}
 			})
 		}
-		honest, sink := startPipeReader(ctx, mesh, mesh.peers[1], &goroutines)
+		honest, sink := startPipeReader(ctx, mesh, mesh.getPeers()[1], &goroutines)
 		message := bytes.Repeat([]byte{1}, 660<<10)
 		for _, maxWait := range []time.Duration{500 * time.Millisecond, 0, 0, 0} {
 			time.Sleep(10 * time.Millisecond)

@@ -94,7 +94,7 @@ func (m *Mesh) checkPaths(now time.Duration) time.Duration {
 	m.networkDelay = m.computeNetworkDelay(now)
 	// A limit below the round-trip time would repeat every segment of an overloaded network.
 	extension := (2 * m.networkDelay).Truncate(time.Second)
-	for _, target := range m.peers {
+	for _, target := range m.getPeers() {
 		link := target.connection.Load()
 		if link == nil || link.socket.rawConn == nil {
 			continue
@@ -176,7 +176,7 @@ func (p *peer) recordRoundTrip(start, end time.Duration) {
 
 // listRoundTrips returns the recent round-trip times, and those of probes alone, in ascending order, at most one per validator.
 func (m *Mesh) listRoundTrips(now time.Duration) (delays, probeDelays []time.Duration) {
-	for _, target := range m.peers[:m.config.Network.Validators.Len()] {
+	for _, target := range m.table.Load().getValidators() {
 		if sample := target.probeSample.Load(); sample.isRecent(now) {
 			probeDelays = append(probeDelays, sample.end-sample.start)
 		} else if sample := target.connectSample.Load(); sample.isRecent(now) {
@@ -196,7 +196,7 @@ func getLowerQuartile(sorted []time.Duration) time.Duration { return sorted[(len
 func (m *Mesh) computeNetworkDelay(now time.Duration) time.Duration {
 	delays, probeDelays := m.listRoundTrips(now)
 	connectionCount := 0
-	for _, target := range m.peers {
+	for _, target := range m.getPeers() {
 		if target.isValidator && target.connection.Load() != nil {
 			connectionCount++
 		}
@@ -223,7 +223,7 @@ func (m *Mesh) probeConnections(now time.Duration, wasSuspended bool) time.Durat
 	for {
 		var oldest *connection
 		var oldestDueTime time.Duration
-		for _, target := range m.peers {
+		for _, target := range m.getPeers() {
 			link := target.connection.Load()
 			if link == nil {
 				continue
@@ -286,8 +286,8 @@ func (m *Mesh) updateProbeState(link *connection, now time.Duration, wasSuspende
 // drawUnprobedConnection draws, by weight, a live connection to a validator without an open probe. It may return nil.
 func (m *Mesh) drawUnprobedConnection() (drawn *connection) {
 	var totalWeight uint64
-	for index, weight := range m.config.Network.Validators.Weights {
-		if link := m.peers[index].connection.Load(); link != nil && link.probeSent == 0 && link.getPathState() == pathLive {
+	for index, weight := range m.getNetwork().Validators.Weights {
+		if link := m.getPeers()[index].connection.Load(); link != nil && link.probeSent == 0 && link.getPathState() == pathLive {
 			totalWeight += uint64(weight)
 			if rand.Uint64N(totalWeight) < uint64(weight) {
 				drawn = link

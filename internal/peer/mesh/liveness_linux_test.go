@@ -37,7 +37,7 @@ func TestDroppedPacketsEndTheConnectionFromEitherEnd(t *testing.T) {
 		for _, isDataDropped := range []bool{true, false} {
 			meshes := newFixture(t, 2).startValidators(shortenPathTimeout, disableProbes)
 			sender, receiver, receiverID := meshes[senderIndex], meshes[1-senderIndex], transport.PeerID(1-senderIndex)
-			link, reverse := sender.peers[receiverID].connection.Load(), receiver.peers[senderIndex].connection.Load()
+			link, reverse := sender.getPeers()[receiverID].connection.Load(), receiver.getPeers()[senderIndex].connection.Load()
 			// With an unacknowledged hello, the receiver could time out first.
 			testutil.WaitUntil(t, testTimeout, "the receiver's handshake is acknowledged", func() bool {
 				status, _ := readPathStatus(reverse.socket.rawConn)
@@ -68,7 +68,7 @@ func TestPausedReaderKeepsItsConnectionAndMessages(t *testing.T) {
 	for range messageCount {
 		meshes[0].Send(1, transport.LaneLive, make([]byte, 64<<10))
 	}
-	testutil.WaitUntil(t, testTimeout, "reading is paused", meshes[1].peers[0].connection.Load().isPaused.Load)
+	testutil.WaitUntil(t, testTimeout, "reading is paused", meshes[1].getPeers()[0].connection.Load().isPaused.Load)
 	time.Sleep(handshakeUserTimeoutMilliseconds*time.Millisecond + 2*time.Second)
 	if stats := findPeerStats(meshes[0], 1); !stats.IsConnected || stats.SendQueueBytes == 0 {
 		t.Fatalf("stats are %+v, expected a connection with a backlog", stats)
@@ -85,7 +85,7 @@ func TestPathTimeoutGrowsWithTheHighestDelayOfTheStall(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	link := mesh.newConnection(conn, true)
 	defer link.cancel(nil)
-	link.peer = mesh.peers[1]
+	link.peer = mesh.getPeers()[1]
 	link.peer.connection.Store(link)
 	// isDrained keeps checkPaths from reading the kernel's status.
 	link.recordPathStatus(mesh.now, pathStatus{isDrained: true, isRetransmitting: true, retransmissionTimeout: time.Minute})
@@ -116,7 +116,7 @@ func TestCutPathIsReportedAndRecoversWithoutAHandshake(t *testing.T) {
 		meshes = append(meshes, f.startMesh(config, shortenPathTimeout))
 	}
 	waitUntilConnected(t, meshes...)
-	link, reverse := meshes[0].peers[1].connection.Load(), meshes[1].peers[0].connection.Load()
+	link, reverse := meshes[0].getPeers()[1].connection.Load(), meshes[1].getPeers()[0].connection.Load()
 	testutil.RequireNoError(t, link.socket.rawConn.Control(func(descriptor uintptr) {
 		_, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
 		isCut.Store(err == nil)
@@ -138,7 +138,7 @@ func TestCutPathIsReportedAndRecoversWithoutAHandshake(t *testing.T) {
 	}))
 	receiveData(t, meshes[1].Live)
 	testutil.WaitUntil(t, testTimeout, "the recovery is notified", func() bool { return meshes[0].Live.GetStats().QueuedCount == 1 })
-	if !meshes[0].IsConnected(1) || meshes[0].peers[1].connection.Load() != link {
+	if !meshes[0].IsConnected(1) || meshes[0].getPeers()[1].connection.Load() != link {
 		t.Error("the first connection is not in use after the recovery")
 	}
 }

@@ -12,7 +12,7 @@ func TestBanDuringADialIsNotReportedAsThePeersRefusal(t *testing.T) {
 	local := newFixture(t, 2).startValidators()[0]
 	local.BanPeer(1)
 	local.mutex.Lock()
-	target := local.peers[1]
+	target := local.getPeers()[1]
 	err := local.installConnection(target, &connection{isOutbound: true}, hello{})
 	local.mutex.Unlock()
 	local.finishDial(target, err)
@@ -25,8 +25,8 @@ func TestRefusalOfABannedPeerIsNotReported(t *testing.T) {
 	t.Parallel()
 	local := newFixture(t, 2).startValidators()[0]
 	local.BanPeer(1)
-	testutil.WaitUntil(t, testTimeout, "the peer is disconnected", func() bool { return local.peers[1].connection.Load() == nil })
-	if local.finishDial(local.peers[1], refusalBlocked); findPeerStats(local, 1).HasBlockedLocal {
+	testutil.WaitUntil(t, testTimeout, "the peer is disconnected", func() bool { return local.getPeers()[1].connection.Load() == nil })
+	if local.finishDial(local.getPeers()[1], refusalBlocked); findPeerStats(local, 1).HasBlockedLocal {
 		t.Error("HasBlockedLocal is true for a banned peer, expected false")
 	}
 }

@@ -54,6 +54,7 @@ type DialFunc func(ctx context.Context, peer transport.PeerID, address string) (
 
 // Config configures a Mesh.
 type Config struct {
+	// Network is the epoch until the first SetNetwork.
 	Network *chain.Network
 	// Key identifies the node. A key outside the validator set makes it an observer.
 	Key *keys.PrivateKey
@@ -66,6 +67,10 @@ type Config struct {
 	LookupHost LookupFunc
 	// Addresses holds one entry per validator. The node advertises its own entry.
 	Addresses []Address
+	// FindAddress returns the address of a validator whose key is new in the argument of SetNetwork.
+	FindAddress func(network *chain.Network, validator chain.ValidatorIndex) Address
+	// EncodeEpochs returns the message that leads a node from an earlier epoch toward the current one.
+	EncodeEpochs func(earlier chain.Epoch) []byte
 	// OnAddress, if set, is called when a validator has advertised a new address.
 	// It must not block.
 	OnAddress func(validator chain.ValidatorIndex, address string)
@@ -101,8 +106,8 @@ type Mesh struct {
 	session   uint64
 	versions  versionRange
 	tlsConfig *tls.Config
-	// peers holds the validators, the observer slots, and then one standby slot per validator. It never changes.
-	peers []*peer
+	// table changes only under mutex.
+	table atomic.Pointer[peerTable]
 
 	outbox        *outbox
 	memoryPools   [laneCount]*memoryPool
@@ -167,24 +172,20 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 		maintenanceSignal: make(chan struct{}, 1), pacingState: newPacingState(generateUint64()),
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
-	peerCount := validators.Len()
 	if index, found := validators.FindIndex(config.Key.GetPublicKey()); found {
 		m.selfIndex = uint16(index)
-		peerCount += config.MaxObservers + validators.Len()
 	} else {
 		m.config.MaxObservers = 0
 		// These intervals grow with the number of connections.
 		observerTiming := getDefaultTiming(observerConnectionCount)
 		m.timing.probeInterval, m.timing.urgentProbeInterval = observerTiming.probeInterval, observerTiming.urgentProbeInterval
 	}
-	for id := range peerCount {
-		m.peers = append(m.peers, m.newPeer(transport.PeerID(id)))
-	}
-	m.outbox = newOutbox(m.peers, &m.goroutines)
+	m.table.Store(m.buildTable(config.Network, &peerTable{}, func(index chain.ValidatorIndex) Address { return config.Addresses[index] }))
+	m.outbox = newOutbox(m.getPeers, &m.goroutines)
 	loopSignal := make(chan struct{}, 1)
-	m.Live = newInbox(peerCount, liveInboxLimit, loopSignal)
-	m.Bulk = newInbox(peerCount, bulkInboxLimit, loopSignal)
-	m.Requests = newInbox(peerCount, requestInboxLimit, make(chan struct{}, 1))
+	m.Live = newInbox(liveInboxLimit, loopSignal)
+	m.Bulk = newInbox(bulkInboxLimit, loopSignal)
+	m.Requests = newInbox(requestInboxLimit, make(chan struct{}, 1))
 	return m, nil
 }
 
@@ -316,13 +317,6 @@ func (m *Mesh) discardReceived(target *peer) {
 	}
 }
 
-func (m *Mesh) findPeer(id transport.PeerID) *peer {
-	if int(id) >= len(m.peers) {
-		return nil
-	}
-	return m.peers[id]
-}
-
 // findConnection returns nil if id has none.
 func (m *Mesh) findConnection(id transport.PeerID) *connection {
 	if target := m.findPeer(id); target != nil {
@@ -358,7 +352,7 @@ func generateUint64() uint64 {
 // segment on an idle connection at once, which would double the packets that a leader handles
 // before it can propose (journal/decisions/round-latency.md).
 func (m *Mesh) ExpectMessages() {
-	for _, target := range m.peers {
+	for _, target := range m.getPeers() {
 		if link := target.connection.Load(); link != nil && link.socket.rawConn != nil {
 			delayAcknowledgment(link.socket.rawConn)
 		}

@@ -9,12 +9,12 @@ func TestSlowAcceptsDoNotSetTheNetworkDelay(t *testing.T) {
 	t.Parallel()
 	const hostileCount, step = 40, 200 * time.Millisecond
 	mesh := newPacedMesh(t, false)
-	honestPeers := mesh.peers[1+hostileCount:]
+	honestPeers := mesh.getPeers()[1+hostileCount:]
 	for _, target := range honestPeers {
 		mesh.connectPeer(target)
 	}
 	for index := 0; mesh.now < time.Minute; index, mesh.now = index+1, mesh.now+step {
-		mesh.peers[1+index%hostileCount].connectSample.Store(&roundTripSample{mesh.now - time.Second, mesh.now})
+		mesh.getPeers()[1+index%hostileCount].connectSample.Store(&roundTripSample{mesh.now - time.Second, mesh.now})
 		mesh.probeConnections(mesh.now, false)
 		for _, target := range honestPeers {
 			link := target.connection.Load()

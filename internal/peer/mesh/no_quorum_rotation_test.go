@@ -15,7 +15,7 @@ func TestObserverWithoutAQuorumReplacesAValidatorWithinSeconds(t *testing.T) {
 		observer, err := New(f.buildObserverConfig())
 		testutil.RequireNoError(t, err)
 		mesh := &pacedMesh{Mesh: observer, now: 20 * time.Second}
-		for _, target := range mesh.peers[:observerConnectionCount] {
+		for _, target := range mesh.getPeers()[:observerConnectionCount] {
 			link := mesh.connectPeer(target)
 			link.ctx, link.cancel = context.WithCancelCause(t.Context())
 		}
@@ -44,11 +44,11 @@ func TestObserverOutOfServiceRedialsAReplacedValidator(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		mesh := &pacedMesh{Mesh: observer, now: 20 * time.Second}
 		mesh.SetUrgent(testCase.isUrgent)
-		for _, target := range mesh.peers[:1+testCase.connectedCount] {
+		for _, target := range mesh.getPeers()[:1+testCase.connectedCount] {
 			link := mesh.connectPeer(target)
 			link.ctx, link.cancel = context.WithCancelCause(t.Context())
 		}
-		replaced := mesh.peers[0]
+		replaced := mesh.getPeers()[0]
 		mesh.rotateConnection(mesh.now, replaced.connection.Swap(nil))
 		for _, delay := range []time.Duration{mesh.timing.dialTimeout / 2, mesh.timing.dialTimeout} {
 			mesh.countObserverDials(mesh.now + delay)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -22,7 +23,7 @@ func TestObserverGetsASlotWhileOtherNetworksHoldAll(t *testing.T) {
 		listener.network.Store(network)
 		observer := f.startMesh(f.buildObserverConfig())
 		testutil.WaitUntil(t, testTimeout, "the observer is connected", func() bool {
-			return observer.IsConnected(0) && validator.IsConnected(1) && validator.IsConnected(2) == (network > 0)
+			return observer.IsConnected(0) && validator.IsConnected(transport.FirstObserverID) && validator.IsConnected(transport.FirstObserverID+1) == (network > 0)
 		})
 		observers = append(observers, observer)
 	}

@@ -17,7 +17,7 @@ func TestObserverReplacesPausedValidatorsWithinSeconds(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			mesh := &pacedMesh{Mesh: observer, now: time.Second}
 			var links []*connection
-			for _, target := range mesh.peers[:observerConnectionCount] {
+			for _, target := range mesh.getPeers()[:observerConnectionCount] {
 				link := mesh.connectPeer(target)
 				link.ctx, link.cancel = context.WithCancelCause(t.Context())
 				link.path.isDrained, links = isAcknowledged, append(links, link)

@@ -49,7 +49,7 @@ func (m *Mesh) findObserverSlot(key chain.PublicKey, session uint64, source neti
 }
 
 func (m *Mesh) getObserverSlots() []*peer {
-	return m.peers[m.config.Network.Validators.Len():][:m.config.MaxObservers]
+	return m.getPeers()[m.getNetwork().Validators.Len():][:m.config.MaxObservers]
 }
 
 // isFree reports whether the observer slot has neither a connection nor a penalty.

@@ -23,14 +23,14 @@ func TestLargeMessagesOfObserversDoNotDelayAnotherObserver(t *testing.T) {
 			mesh, err := New(config)
 			testutil.RequireNoError(t, err)
 			var hostileBytes atomic.Int64
-			for _, slot := range mesh.peers[2 : 2+hostileCount] {
+			for _, slot := range mesh.getPeers()[2 : 2+hostileCount] {
 				go func() {
 					for slot.budget.chargeFrame(&connection{peer: slot, ctx: t.Context()}, time.Now(), transport.MaxMessageSize) == nil {
 						hostileBytes.Add(transport.MaxMessageSize)
 					}
 				}()
 			}
-			honest := &connection{peer: mesh.peers[1], ctx: t.Context()}
+			honest := &connection{peer: mesh.getPeers()[1], ctx: t.Context()}
 			for start := time.Now(); time.Since(start) < duration; time.Sleep(20 * time.Millisecond) {
 				testutil.RequireNoError(t, honest.peer.budget.chargeFrame(honest, time.Now(), 1<<10))
 			}
@@ -110,13 +110,13 @@ func TestObserversWithOneKeyGetASlotEach(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	validator, config := f.startValidators()[0], f.buildObserverConfig()
-	for slot := transport.PeerID(1); slot <= 2; slot++ {
+	for slot := transport.FirstObserverID; slot < transport.FirstObserverID+2; slot++ {
 		observer := f.startMesh(config)
 		testutil.WaitUntil(t, testTimeout, "the observer has its own slot", func() bool {
 			return observer.IsConnected(0) && validator.IsConnected(slot)
 		})
 	}
-	if stats := findPeerStats(validator, 1); !stats.IsConnected || stats.ConnectCount != 1 {
+	if stats := findPeerStats(validator, transport.FirstObserverID); !stats.IsConnected || stats.ConnectCount != 1 {
 		t.Errorf("the first observer has lost its connection: %+v", stats)
 	}
 }

@@ -109,7 +109,7 @@ func (l *laneMemory) addReferences(message []byte, delta int) {
 //  3. When a lane's memory is full, the peer with the largest product of backlog and age
 //     loses messages, so a peer that does not read cannot block messages to the others.
 type outbox struct {
-	peers      []*peer
+	getPeers   func() []*peer
 	goroutines *sync.WaitGroup
 	signal     chan struct{}
 
@@ -120,8 +120,8 @@ type outbox struct {
 	messageCount uint64
 }
 
-func newOutbox(peers []*peer, goroutines *sync.WaitGroup) *outbox {
-	created := &outbox{peers: peers, goroutines: goroutines, signal: make(chan struct{}, 1)}
+func newOutbox(getPeers func() []*peer, goroutines *sync.WaitGroup) *outbox {
+	created := &outbox{getPeers: getPeers, goroutines: goroutines, signal: make(chan struct{}, 1)}
 	for lane := range created.memory {
 		created.memory[lane].referenceCounts = map[sliceKey]int{}
 	}
@@ -182,7 +182,7 @@ func (o *outbox) takeWriteFlag(link *connection) bool {
 func (o *outbox) selectBacklog(lane transport.Lane) *connection {
 	var largest, stalest *connection
 	maxBytes, maxStaleness := transport.MaxMessageSize+queueEntrySize, 0.0
-	for _, candidate := range o.peers {
+	for _, candidate := range o.getPeers() {
 		link := candidate.connection.Load()
 		if link == nil || link.lanes[lane].bytes == 0 {
 			continue

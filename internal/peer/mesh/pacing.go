@@ -74,7 +74,7 @@ type handshakeQueues struct {
 func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 	queues := handshakeQueues{dialBudget: maxOutboundHandshakes, nextTime: now + m.timing.maxSleep}
 	// A random start spreads the first dials of many nodes, and selects an observer's validators.
-	validators := m.peers[:m.config.Network.Validators.Len()]
+	validators := m.table.Load().getValidators()
 	start := m.dialRandom.IntN(len(validators))
 	for offset := range validators {
 		target := validators[(start+offset)%len(validators)]
@@ -190,7 +190,7 @@ func takeCandidate(candidates *[]candidate) *peer {
 func (m *Mesh) recordConnection(target *peer, now time.Duration) {
 	if target.isUnreachable {
 		target.isUnreachable = false
-		m.retryCredit = min(m.retryCredit+retriesPerRecovery, m.config.Network.Validators.Len()+m.config.MaxObservers)
+		m.retryCredit = min(m.retryCredit+retriesPerRecovery, m.getNetwork().Validators.Len()+m.config.MaxObservers)
 		m.retryCreditExpiry = now + m.timing.retryCreditTime
 		sendSignal(m.maintenanceSignal)
 	}

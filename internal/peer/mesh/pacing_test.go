@@ -29,7 +29,7 @@ func newPacedMesh(t *testing.T, isUrgent bool) *pacedMesh {
 // setSeed makes the order and the times of the dials reproducible.
 func (m *pacedMesh) setSeed(seed uint64) {
 	m.pacingState = newPacingState(seed)
-	for _, target := range m.peers {
+	for _, target := range m.getPeers() {
 		target.jitter = m.dialRandom.Float64()
 	}
 }
@@ -59,7 +59,7 @@ func (m *pacedMesh) runDials(duration time.Duration, isReachable func(*peer) boo
 }
 
 func (m *pacedMesh) countConnections() (count int) {
-	for _, target := range m.peers {
+	for _, target := range m.getPeers() {
 		if target.connection.Load() != nil {
 			count++
 		}
@@ -100,7 +100,7 @@ func TestOneRecoveryAllowsFewRetries(t *testing.T) {
 	t.Parallel()
 	mesh := newPacedMesh(t, true)
 	mesh.runDials(time.Minute, reachNone)
-	mesh.connectPeer(mesh.peers[1])
+	mesh.connectPeer(mesh.getPeers()[1])
 	if count, limit := mesh.runDials(5*time.Second, reachNone), getEventLimit(mesh.timing.retryRate, 5*time.Second)+retriesPerRecovery; count > limit {
 		t.Errorf("%d retries, expected at most %d", count, limit)
 	}
@@ -110,12 +110,12 @@ func TestInboundHandshakesArePacedInOrderAndDoNotStarveDials(t *testing.T) {
 	t.Parallel()
 	const inboundCount = 100
 	mesh := newPacedMesh(t, false)
-	for _, target := range mesh.peers[1 : 1+inboundCount] {
+	for _, target := range mesh.getPeers()[1 : 1+inboundCount] {
 		mesh.queueInbound(target)
 		mesh.now++
 	}
 	dialCount, grantedCount := mesh.runDials(2*time.Second, reachAll), 0
-	for index, target := range mesh.peers[1 : 1+inboundCount] {
+	for index, target := range mesh.getPeers()[1 : 1+inboundCount] {
 		if target.inboundHandshake.grantSignal == nil {
 			if grantedCount++; grantedCount != index+1 {
 				t.Fatalf("handshake %d started before an older one", index)
@@ -148,7 +148,7 @@ func TestOnlyADelayOfMostPeersSlowsHandshakes(t *testing.T) {
 	t.Parallel()
 	for slowCount, expectedDelay := range map[int]time.Duration{pacedValidatorCount / 2: time.Millisecond, pacedValidatorCount: 3 * time.Second} {
 		mesh := newPacedMesh(t, true)
-		for index, target := range mesh.peers {
+		for index, target := range mesh.getPeers() {
 			if target.recordRoundTrip(mesh.now-time.Millisecond, mesh.now); index < slowCount {
 				target.recordRoundTrip(mesh.now-3*time.Second, mesh.now)
 			}
@@ -169,13 +169,13 @@ func TestProbesHaveOneRateAndReachEveryPeer(t *testing.T) {
 	const duration = 4*time.Minute + 15*time.Second
 	for _, isUrgent := range []bool{false, true} {
 		mesh := newPacedMesh(t, isUrgent)
-		for _, target := range mesh.peers[1:pacedValidatorCount] {
+		for _, target := range mesh.getPeers()[1:pacedValidatorCount] {
 			mesh.connectPeer(target)
 		}
 		probed := map[*peer]bool{}
 		for end := mesh.now + duration; mesh.now < end; {
 			mesh.now = max(mesh.probeConnections(mesh.now, false), mesh.now+mesh.timing.minSleep)
-			for _, target := range mesh.peers[1:pacedValidatorCount] {
+			for _, target := range mesh.getPeers()[1:pacedValidatorCount] {
 				if link := target.connection.Load(); link.probeSent != 0 {
 					probed[target] = true
 					link.lastReceived.Store(int64(mesh.now))
@@ -212,7 +212,7 @@ func TestFanOutPrefersThePeersThatThisNodeArbitrates(t *testing.T) {
 	t.Parallel()
 	mesh := newPacedMesh(t, true)
 	mesh.runDials(time.Minute, reachNone)
-	mesh.connectPeer(mesh.peers[1])
+	mesh.connectPeer(mesh.getPeers()[1])
 	otherCount := 0
 	dialCount := mesh.runDials(time.Second, func(target *peer) bool {
 		if !target.isLocalArbiter {
@@ -230,8 +230,8 @@ func TestRepeatedInboundHandshakesDoNotStarveAnotherPeer(t *testing.T) {
 	t.Parallel()
 	mesh := newPacedMesh(t, false)
 	mesh.networkDelay = maxNetworkDelay
-	hostilePeers, honestPeer := mesh.peers[1:100], mesh.peers[100]
-	for _, target := range mesh.peers[1:pacedValidatorCount] {
+	hostilePeers, honestPeer := mesh.getPeers()[1:100], mesh.getPeers()[100]
+	for _, target := range mesh.getPeers()[1:pacedValidatorCount] {
 		mesh.connectPeer(target)
 	}
 	start := mesh.now + time.Minute
@@ -257,7 +257,7 @@ func TestRepeatedInboundHandshakesDoNotStarveAnotherPeer(t *testing.T) {
 func TestRepeatedFirstDialsDoNotStarveARetry(t *testing.T) {
 	t.Parallel()
 	mesh := newPacedMesh(t, false)
-	hostilePeers, honestPeer := mesh.peers[1:100], mesh.peers[100]
+	hostilePeers, honestPeer := mesh.getPeers()[1:100], mesh.getPeers()[100]
 	mesh.runDials(time.Minute, func(target *peer) bool { return target != honestPeer })
 	start := mesh.now + 10*time.Second
 	for honestPeer.connection.Load() == nil && mesh.now < start+5*time.Minute {
@@ -279,13 +279,13 @@ func TestSilentValidatorsWithSlowProbesDoNotSetTheNetworkDelay(t *testing.T) {
 	t.Parallel()
 	const hostileCount, step = 40, 100 * time.Millisecond
 	mesh := newPacedMesh(t, false)
-	for _, target := range mesh.peers[1:pacedValidatorCount] {
+	for _, target := range mesh.getPeers()[1:pacedValidatorCount] {
 		mesh.connectPeer(target)
 	}
 	var congestedTime time.Duration
 	for ; mesh.now < 10*time.Minute; mesh.now += step {
 		mesh.probeConnections(mesh.now, false)
-		for index, target := range mesh.peers[1:pacedValidatorCount] {
+		for index, target := range mesh.getPeers()[1:pacedValidatorCount] {
 			link, roundTrip := target.connection.Load(), time.Millisecond
 			if index < hostileCount {
 				roundTrip = maxNetworkDelay

@@ -54,6 +54,7 @@ type peer struct {
 
 // peerState is guarded by Mesh.mutex. Times come from Mesh.getTime.
 type peerState struct {
+	// key never changes in a validator.
 	key     chain.PublicKey
 	address Address
 	// leaseHolder is the process that the validator's signing lease names.
@@ -67,6 +68,7 @@ type peerState struct {
 	leaseEnd     time.Duration
 	leaseNetwork netip.Prefix
 
+	// isBlocked is set in an equivocator, at a vacant index, and in a validator that has left the table.
 	isBlocked      bool
 	penalty        time.Duration
 	penalizedUntil time.Duration
@@ -96,17 +98,17 @@ type peerState struct {
 	dialError, inboundError, disconnectError error
 }
 
-func (m *Mesh) newPeer(id transport.PeerID) *peer {
-	validators := m.config.Network.Validators
-	created := &peer{id: id, isValidator: int(id) < validators.Len(), isLocalArbiter: true, jitter: rand.Float64()}
-	isStandbySlot := int(id) >= validators.Len()+m.config.MaxObservers
-	created.budget = newPeerBudget(validators.Len(), created.isValidator || isStandbySlot, m.sharedBudgets)
-	if created.isValidator {
-		created.key, created.address = validators.Keys[id], m.config.Addresses[id]
-		created.isLocalArbiter = !m.isObserver() && isArbiter(m.selfIndex, uint16(id))
-		created.getPreambleKey = sync.OnceValues(func() ([]byte, error) { return derivePreambleKey(m.config.Key, validators.Keys[id]) })
-		created.handshakeLimiter = rate.NewLimiter(validatorHandshakeRate, validatorHandshakeBurst)
-	}
+// newSlot returns a peer without a key. A standby's slot has the budget of a validator.
+func (m *Mesh) newSlot(id transport.PeerID, validatorCount int, hasValidatorBudget bool) *peer {
+	return &peer{id: id, isLocalArbiter: true, jitter: rand.Float64(), budget: newPeerBudget(validatorCount, hasValidatorBudget, m.sharedBudgets)}
+}
+
+func (m *Mesh) newValidator(validators *chain.ValidatorSet, index chain.ValidatorIndex, address Address) *peer {
+	created, key := m.newSlot(transport.PeerID(index), validators.Len(), true), validators.Keys[index]
+	created.isValidator, created.key, created.address, created.isBlocked = true, key, address, validators.IsVacant(index)
+	created.isLocalArbiter = !m.isObserver() && isArbiter(m.selfIndex, uint16(index))
+	created.getPreambleKey = sync.OnceValues(func() ([]byte, error) { return derivePreambleKey(m.config.Key, key) })
+	created.handshakeLimiter = rate.NewLimiter(validatorHandshakeRate, validatorHandshakeBurst)
 	return created
 }
 

@@ -13,7 +13,7 @@ var sourceHashSeed = maphash.MakeSeed()
 func (m *Mesh) GetSourceHash(id transport.PeerID) uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	source := m.peers[id].source
+	source := m.findPeer(id).source
 	if source.Is6() {
 		source = netip.PrefixFrom(source, 64).Masked().Addr()
 	}
@@ -22,7 +22,7 @@ func (m *Mesh) GetSourceHash(id transport.PeerID) uint64 {
 
 // GetConnectionGeneration returns a number that differs between the connections of id, or 0 without a connection.
 func (m *Mesh) GetConnectionGeneration(id transport.PeerID) uint64 {
-	if link := m.peers[id].connection.Load(); link != nil {
+	if link := m.findPeer(id).connection.Load(); link != nil {
 		return link.generation
 	}
 	return 0

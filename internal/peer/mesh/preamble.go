@@ -17,7 +17,7 @@ import (
 const (
 	preambleMagic = "BLRS"
 	tagSize       = 16
-	preambleSize  = len(preambleMagic) + 2 + 32 + 2 + 2 + 8 + tagSize
+	preambleSize  = len(preambleMagic) + 2 + 32 + 2 + 2 + 8 + 4 + tagSize
 	// observerIndex stands for any key outside the validator set.
 	observerIndex = 0xffff
 )
@@ -33,6 +33,7 @@ type preamble struct {
 	chainID        chain.Hash
 	dialer, target uint16
 	session        uint64
+	epoch          chain.Epoch
 	tag            [tagSize]byte
 }
 
@@ -41,7 +42,7 @@ func (p *preamble) appendFields(buffer []byte) []byte {
 	buffer = append(buffer, p.chainID[:]...)
 	buffer = binary.BigEndian.AppendUint16(buffer, p.dialer)
 	buffer = binary.BigEndian.AppendUint16(buffer, p.target)
-	return binary.BigEndian.AppendUint64(buffer, p.session)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, p.session), uint32(p.epoch))
 }
 
 func (p *preamble) encodePreamble() []byte { return append(p.appendFields(nil), p.tag[:]...) }
@@ -63,7 +64,7 @@ func decodePreamble(encoded []byte, ownVersions versionRange) (preamble, refusal
 	}
 	decoded := preamble{
 		versions: versions, chainID: chain.ReadHash(reader),
-		dialer: reader.ReadUint16(), target: reader.ReadUint16(), session: reader.ReadUint64(),
+		dialer: reader.ReadUint16(), target: reader.ReadUint16(), session: reader.ReadUint64(), epoch: chain.Epoch(reader.ReadUint32()),
 	}
 	reader.ReadInto(decoded.tag[:])
 	if reader.Finish() != nil {
@@ -90,7 +91,7 @@ func derivePreambleKey(own *keys.PrivateKey, other chain.PublicKey) ([]byte, err
 
 // refusal is the one cleartext byte that an acceptor sends instead of a TLS
 // record. It is not authenticated, so it affects only diagnostics and backoff.
-// The acceptor's lowest and highest version follow refusalVersion.
+// The acceptor's lowest and highest version follow refusalVersion, and a message follows refusalEpoch.
 type refusal uint8
 
 // The values are part of the peer protocol. No TLS record starts with one.
@@ -105,6 +106,7 @@ const (
 	refusalRate
 	refusalObserverLimit
 	refusalSelf
+	refusalEpoch
 	refusalEnd
 )
 
@@ -119,6 +121,7 @@ var refusalDescriptions = [refusalEnd - refusalMalformed]string{
 	"too many handshakes",
 	"no free observer slot",
 	"the dialer has this node's key",
+	"the dialer knows only an earlier validator set",
 }
 
 func isRefusal(firstByte byte) bool {

@@ -37,7 +37,7 @@ type connectResult struct {
 func (m *Mesh) isRemotelyAdvertised(id transport.PeerID, address string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	target := m.peers[id]
+	target := m.findPeer(id)
 	registered := target.address.RegisteredHostPort
 	return uint16(id) != m.selfIndex && !target.address.IsPinned && registered != "" && address != registered &&
 		!IsLocalAddress(registered) && !target.source.IsLoopback()
@@ -82,7 +82,7 @@ func (m *Mesh) resolveAddress(id transport.PeerID, address string) ([]string, er
 // to the lookup: the resolver starts every lookup at the first name server, and turns to the next only after seconds.
 func (m *Mesh) connectAddress(id transport.PeerID, address string, timeout time.Duration) connectResult {
 	addresses, err := m.resolveAddress(id, address)
-	for _, group := range m.groupAddresses(m.peers[id], addresses) {
+	for _, group := range m.groupAddresses(m.findPeer(id), addresses) {
 		result := m.connectFirstAddress(id, group, timeout)
 		if result.conn != nil {
 			return result

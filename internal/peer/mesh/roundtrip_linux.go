@@ -10,7 +10,7 @@ import (
 
 // MeasureRoundTrip returns the shortest recent round-trip time to peer, as the kernel has seen it.
 func (m *Mesh) MeasureRoundTrip(peer transport.PeerID) (roundTrip time.Duration, isKnown bool) {
-	link := m.peers[peer].connection.Load()
+	link := m.findPeer(peer).connection.Load()
 	if link == nil || link.socket.rawConn == nil {
 		return 0, false
 	}

@@ -11,7 +11,7 @@ import (
 
 // MeasureRoundTrip returns the duration of the last probe of peer, or else of the last TCP connect.
 func (m *Mesh) MeasureRoundTrip(peer transport.PeerID) (roundTrip time.Duration, isKnown bool) {
-	sample := cmp.Or(m.peers[peer].probeSample.Load(), m.peers[peer].connectSample.Load())
+	sample := cmp.Or(m.findPeer(peer).probeSample.Load(), m.findPeer(peer).connectSample.Load())
 	if sample == nil {
 		return 0, false
 	}

@@ -42,7 +42,7 @@ func (m *Mesh) SetIdentity(own transport.Identity) {
 		return
 	}
 	m.identity = own
-	for _, target := range m.peers {
+	for _, target := range m.getPeers() {
 		if link := target.connection.Load(); link != nil {
 			link.abortConnection(errIdentityChanged)
 			m.detachConnection(link)
@@ -55,7 +55,7 @@ func (m *Mesh) SetLeaseHolders(holders []transport.Identity) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for index, holder := range holders {
-		m.peers[index].leaseHolder = holder
+		m.getPeers()[index].leaseHolder = holder
 	}
 	sendSignal(m.maintenanceSignal)
 }
@@ -77,7 +77,7 @@ func (m *Mesh) FindStandbyValidator(id transport.PeerID) (validator transport.Pe
 // with a third of the others' weight. Hostile validators alone cannot make it true.
 func (m *Mesh) HasSecondProcess() bool {
 	var statedWeight, otherWeight chain.Weight
-	for index, weight := range m.config.Network.Validators.Weights {
+	for index, weight := range m.getNetwork().Validators.Weights {
 		if index != int(m.selfIndex) {
 			otherWeight += weight
 		}
@@ -121,15 +121,15 @@ func (m *Mesh) selectSlot(validator *peer, link *connection) *peer {
 }
 
 func (m *Mesh) getStandbySlots() []*peer {
-	return m.peers[m.config.Network.Validators.Len()+m.config.MaxObservers:]
+	return m.getPeers()[m.getNetwork().Validators.Len()+m.config.MaxObservers:]
 }
 
 // maintainStandbys closes the connections of the standbys that would get their validator's slot, and tells
 // each process whether its key has another one. The caller holds m.mutex.
 func (m *Mesh) maintainStandbys() {
-	validatorCount := m.config.Network.Validators.Len()
+	validatorCount := m.getNetwork().Validators.Len()
 	var duplicated []*peer
-	for _, slot := range m.peers[validatorCount:] {
+	for _, slot := range m.getPeers()[validatorCount:] {
 		switch link := slot.connection.Load(); {
 		case link == nil || link.standbyOf == nil:
 		case link.standbyOf.acceptsProcess(link.remoteIdentity):
@@ -139,7 +139,7 @@ func (m *Mesh) maintainStandbys() {
 			duplicated = append(duplicated, link.standbyOf)
 		}
 	}
-	for _, validator := range m.peers[:validatorCount] {
+	for _, validator := range m.getPeers()[:validatorCount] {
 		var role roleFlags
 		if slices.Contains(duplicated, validator) {
 			role = roleHasStandby

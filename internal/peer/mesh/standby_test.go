@@ -36,7 +36,7 @@ func startStandbyPeers(t *testing.T, holder transport.Identity) (f *fixture, pee
 		config := f.buildConfig(index)
 		config.Dial = refuseDialsOf(f.addresses[0].HostPort)
 		started := f.startMesh(config)
-		started.peers[0].handshakeLimiter.SetLimit(rate.Inf)
+		started.getPeers()[0].handshakeLimiter.SetLimit(rate.Inf)
 		peers = append(peers, started)
 	}
 	setLeaseHolder(peers, holder)
@@ -140,7 +140,7 @@ func TestProcessesOfOneKeyDoNotConnect(t *testing.T) {
 	f := newFixture(t, 2)
 	first := f.startMesh(f.buildConfig(0))
 	second := f.startProcess(newIdentity(2, 2))
-	if err := second.dialValidator(second.peers[0], f.addresses[0].HostPort, testTimeout); !errors.Is(err, refusalSelf) || first.IsConnected(0) {
+	if err := second.dialValidator(second.getPeers()[0], f.addresses[0].HostPort, testTimeout); !errors.Is(err, refusalSelf) || first.IsConnected(0) {
 		t.Errorf("the dial of the own key ended with %v, expected refusalSelf", err)
 	}
 }

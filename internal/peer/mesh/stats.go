@@ -70,7 +70,7 @@ func (m *Mesh) GetStats() Stats {
 		RejectedCount: m.counters.rejectedCount.Load(), FailedDialCount: m.counters.failedDialCount.Load(),
 		HandshakeCount: m.counters.handshakeCount.Load(), ProbeCount: m.counters.probeCount.Load(),
 	}
-	for _, source := range m.peers {
+	for _, source := range m.getPeers() {
 		stats.SentBytes += source.sentBytes.Load()
 		stats.ReceivedBytes += source.receivedBytes.Load()
 		stats.DroppedSendCount += source.droppedSendCount.Load()
@@ -85,13 +85,13 @@ func (m *Mesh) GetStats() Stats {
 
 // ListPeers returns every other validator, and then the connected observers.
 func (m *Mesh) ListPeers() []PeerStats {
-	listed := make([]PeerStats, 0, len(m.peers))
+	listed := make([]PeerStats, 0, len(m.getPeers()))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := m.getTime()
-	for _, source := range m.peers {
+	for _, source := range m.getPeers() {
 		link := source.connection.Load()
-		if uint16(source.id) == m.selfIndex || !source.isValidator && link == nil {
+		if uint16(source.id) == m.selfIndex || source.key == chain.VacantKey || !source.isValidator && link == nil {
 			continue
 		}
 		stats := PeerStats{

@@ -21,7 +21,7 @@ func generateMessage(random *rand.ChaCha8, kind byte, size int) []byte {
 
 // writeRawFrames makes sender write bytes that Send never would.
 func writeRawFrames(t *testing.T, sender *Mesh, target transport.PeerID, frames []byte) {
-	link := sender.peers[target].connection.Load()
+	link := sender.getPeers()[target].connection.Load()
 	_, err := link.tls.Write(frames)
 	testutil.RequireNoError(t, err)
 	sender.outbox.enqueueControl(link, 0)
@@ -96,7 +96,7 @@ func TestFloodingPeerIsPausedAndDelaysNobody(t *testing.T) {
 	for index := range floodCount {
 		meshes[1].Send(0, transport.LaneLive, []byte{1, byte(index)})
 	}
-	testutil.WaitUntil(t, testTimeout, "reading is paused", meshes[0].peers[1].connection.Load().isPaused.Load)
+	testutil.WaitUntil(t, testTimeout, "reading is paused", meshes[0].getPeers()[1].connection.Load().isPaused.Load)
 	meshes[2].Send(0, transport.LaneLive, []byte{1})
 	testutil.WaitUntil(t, testTimeout, "the other peer's message is queued", func() bool { return meshes[0].Live.GetStats().QueuedCount == liveInboxLimit.count+1 })
 	if first, second := receiveData(t, meshes[0].Live), receiveData(t, meshes[0].Live); first.Peer != 1 || second.Peer != 2 {
@@ -124,7 +124,7 @@ func TestByteRatePausesAnObserverButNotRequestedResponses(t *testing.T) {
 		t.Errorf("requested responses were charged: %+v", stats)
 	}
 	// At its own rate, the limiter would refill during a slow read of the first message, and end the pause within 4 s.
-	limiter := validator.peers[1].budget.own.bytes
+	limiter := validator.getPeers()[1].budget.own.bytes
 	if limit := limiter.Limit(); limit != observerByteRate/2 {
 		t.Fatalf("the byte rate of the observer is %v, expected %d", limit, observerByteRate/2)
 	}
@@ -133,7 +133,7 @@ func TestByteRatePausesAnObserverButNotRequestedResponses(t *testing.T) {
 	observer.Send(0, transport.LaneLive, response)
 	receiveData(t, validator.Live)
 	testutil.WaitUntil(t, testTimeout, "the byte rate pauses reading", func() bool {
-		return findPeerStats(validator, 1).BudgetUsage == 1 && validator.peers[1].connection.Load().isPaused.Load()
+		return findPeerStats(validator, transport.FirstObserverID).BudgetUsage == 1 && validator.getPeers()[1].connection.Load().isPaused.Load()
 	})
 	if pooled := validator.GetStats().ReceivePoolBytes[transport.LaneLive]; pooled != 0 {
 		t.Errorf("%d bytes are allocated for a message that is over the budget", pooled)
@@ -220,7 +220,7 @@ func TestMalformedFramesArePenalized(t *testing.T) {
 func TestTinyTLSRecordsCannotBypassTheBudget(t *testing.T) {
 	t.Parallel()
 	meshes := newFixture(t, 2).startValidators(disableProbes)
-	link := meshes[1].peers[0].connection.Load()
+	link := meshes[1].getPeers()[0].connection.Load()
 	meshes[1].outbox.discardConnection(link)
 	testutil.WaitUntil(t, testTimeout, "the outbox has released the socket", func() bool {
 		meshes[1].outbox.mutex.Lock()
@@ -246,7 +246,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		mesh, err := New(config)
 		testutil.RequireNoError(t, err)
-		link := &connection{socket: &socket{}, peer: mesh.peers[1], ctx: t.Context(), cancel: func(error) {}}
+		link := &connection{socket: &socket{}, peer: mesh.getPeers()[1], ctx: t.Context(), cancel: func(error) {}}
 		// A pause would wait for a consumer, so the input is cut below every limit.
 		frames = frames[:min(len(frames), 4*requestInboxLimit.count)]
 		link.peer.connection.Store(link)
@@ -304,7 +304,7 @@ func TestPausedPeerIsNotRead(t *testing.T) {
 		meshes[2].Send(0, transport.LaneLive, []byte{1})
 	}
 	testutil.WaitUntil(t, testTimeout, "only the other peer is read", func() bool {
-		return findPeerStats(meshes[0], 2).ReceivedCount == 5 && meshes[0].peers[1].connection.Load().isPaused.Load()
+		return findPeerStats(meshes[0], 2).ReceivedCount == 5 && meshes[0].getPeers()[1].connection.Load().isPaused.Load()
 	})
 	if count := findPeerStats(meshes[0], 1).ReceivedCount; count > 1 {
 		t.Errorf("%d messages of the paused peer were read, expected at most 1", count)

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -58,7 +59,9 @@ func (versionError) Unwrap() error { return refusalVersion }
 
 // decodeRefusal returns an error that wraps the refusal at the start of encoded.
 func decodeRefusal(encoded []byte) error {
-	if reason := refusal(encoded[0]); reason != refusalVersion || len(encoded) < 3 {
+	if reason := refusal(encoded[0]); reason == refusalEpoch {
+		return epochOffer{bytes.Clone(encoded[1:])}
+	} else if reason != refusalVersion || len(encoded) < 3 {
 		return reason
 	}
 	return versionError{versionRange{encoded[1], encoded[2]}}
@@ -69,9 +72,9 @@ func decodeRefusal(encoded []byte) error {
 func (m *Mesh) WeighIncompatiblePeers() (olderWeight, newerWeight chain.Weight) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for index, weight := range m.config.Network.Validators.Weights {
-		switch mismatch, found := errors.AsType[versionError](m.peers[index].dialError); {
-		case !found || m.peers[index].connection.Load() != nil:
+	for index, weight := range m.getNetwork().Validators.Weights {
+		switch mismatch, found := errors.AsType[versionError](m.getPeers()[index].dialError); {
+		case !found || m.getPeers()[index].connection.Load() != nil:
 		case mismatch.peerVersions.highest < m.versions.lowest:
 			olderWeight += weight
 		default:

@@ -120,6 +120,23 @@ func New(weights []chain.Weight, uplink Uplink) *Scheduler {
 	return s
 }
 
+// SetWeights replaces the weights of New.
+func (s *Scheduler) SetWeights(weights []chain.Weight) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for class := range s.classes {
+		state := &s.classes[class]
+		rate := state.limits.computeRate(len(weights))
+		state.bucket, state.peerRates = tokenbucket.New(rate, rate/2), tokenbucket.DivideRate(rate, weights)
+		for peer, queue := range state.queues {
+			if int(peer) < len(weights) && state.payer == state {
+				peerRate := max(state.limits.minPeerBytesPerSecond, state.peerRates[peer])
+				*queue.bucket = tokenbucket.New(peerRate, max(peerRate, state.limits.minPeerBurstBytes))
+			}
+		}
+	}
+}
+
 // SetRoundTripFunc lets the scheduler tell a distant peer from one that reads slowly. Call it before any other method.
 func (s *Scheduler) SetRoundTripFunc(measureRoundTrip func(transport.PeerID) (roundTrip time.Duration, isKnown bool)) {
 	s.window.measureRoundTrip = measureRoundTrip

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
 
 // Identity distinguishes the processes that hold one validator key.
 type Identity struct {
@@ -35,6 +39,9 @@ func (i Identity) CanDisplace(current, holder Identity) bool {
 type Connections interface {
 	// SetIdentity sets what this node's handshakes announce. A change closes all connections.
 	SetIdentity(own Identity)
+	// SetNetwork follows a change of the epoch that leaves this node's key at its index, or outside the set.
+	// The validators that keep their keys keep their connections.
+	SetNetwork(network *chain.Network)
 	// SetLeaseHolders gives the identity in each validator's lease, or zero if the lease names no process.
 	SetLeaseHolders(holders []Identity)
 	// IsStandbyAt reports whether the validator peer is connected and treats this node as an observer.

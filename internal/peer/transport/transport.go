@@ -2,11 +2,18 @@
 // Package mesh implements it over TLS, and the simulator over a virtual network.
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
 
 // PeerID identifies an authenticated peer. A validator's PeerID is its
-// validator index; observers have values from the validator count upward.
+// validator index; observers have values beyond the validator set.
 type PeerID uint32
+
+// FirstObserverID is the lowest PeerID that a transport gives an observer, so the validator set can grow without changing any.
+const FirstObserverID PeerID = chain.MaxValidators
 
 // Lane is a priority class. Messages of one lane to one peer stay in order.
 type Lane uint8
@@ -30,6 +37,8 @@ const (
 	FirstCatchUpResponseKind = 96
 	// FirstOptionalKind starts the kinds that a node ignores unless it implements them.
 	FirstOptionalKind = 128
+	// KindEpochs is that of the only message that a transport may deliver without authentication.
+	KindEpochs = 250
 )
 
 // Transport sends messages without blocking. It may lose messages, for example

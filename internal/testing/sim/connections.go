@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -105,6 +106,9 @@ func (e endpoint) SetIdentity(own transport.Identity) {
 		e.run.closeConnection(e.node, remote, 0)
 	}
 }
+
+// SetNetwork implements transport.Connections.
+func (e endpoint) SetNetwork(*chain.Network) {}
 
 // SetLeaseHolders implements transport.Connections.
 func (e endpoint) SetLeaseHolders(holders []transport.Identity) {
