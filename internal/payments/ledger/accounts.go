@@ -99,21 +99,14 @@ func (l *Ledger) findBatchAccounts(found []TransferAccounts, transfers []*transf
 	for position, searched := range transfers {
 		addresses[position], addresses[count+position] = &searched.Sender, &searched.Recipient
 	}
-	if err := l.table.layout.findAddresses(indexes[:2*count], addresses[:2*count]); err != nil {
+	if err := l.table.findAccounts(indexes[:2*count], addresses[:2*count]); err != nil {
 		return err
-	}
-	for position, index := range indexes[:2*count] {
-		if index == NoAccount {
-			indexes[position] = l.table.findNewAccount(addresses[position])
-		}
 	}
 	var reads recordReads
 	var senders [readBatchSize]record
 	for position := range found {
 		found[position] = TransferAccounts{SenderIndex: indexes[position], RecipientIndex: indexes[count+position]}
-		if indexes[position] != NoAccount {
-			reads.addRead(indexes[position], position)
-		}
+		reads.addReadUnless(indexes[position] == NoAccount, indexes[position], position)
 	}
 	if err := l.table.readRecords(senders[:], &reads); err != nil {
 		return err

@@ -4,201 +4,124 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/replay"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
+	"github.com/bulrush-network/bulrush/internal/payments/radixsort"
 )
 
-const filterBitsPerSlot = 4
+// noPosition is the position in a changeSet of an address without an account.
+const noPosition = -1
 
-// changeSet holds the accounts that one block changed or created. Until removeUnchanged, it also holds those that the block has loaded.
+// changeSet holds the accounts that one block changed or created. Until finishChanges, it also holds those that the block has only loaded.
+//
+// One sort replaces all hash tables: it removes duplicates, gives each entry the positions of its accounts, lets a later block
+// find them by a merge, and is the order that the state root needs.
 type changeSet struct {
-	hasher indexHasher
-	// slots is a table with linear probing. A slot holds a position in indexes plus 1, or 0.
-	slots []uint32
-	// filter has filterBitsPerSlot bits per slot, and the bit of each index is set. Most searches
-	// fail and end here, in an eighth of the memory.
-	filter    []byte
-	indexes   []AccountIndex
-	records   []record
-	isChanged []bool
+	// The first sortedCount of indexes are in ascending order of getSortKey. After finishChanges, all are.
+	indexes     []AccountIndex
+	records     []record
+	isChanged   []bool
+	sortedCount int
+	// laterPositions has the position of each other index.
+	laterPositions map[AccountIndex]int
 
 	newAddresses []chain.PublicKey
 	newIndexes   map[chain.PublicKey]AccountIndex
 }
 
-// resetChanges empties the set and makes room for the accounts of entryCount transfers and the treasury.
-func (c *changeSet) resetChanges(entryCount int) {
-	// The table is at most half full.
-	slotCount := 4*entryCount + 2
-	filterSize := slotCount*filterBitsPerSlot/8 + 1
-	*c = changeSet{
-		hasher: newIndexHasher(), slots: slices.Grow(c.slots[:0], slotCount)[:slotCount],
-		filter: slices.Grow(c.filter[:0], filterSize)[:filterSize], indexes: c.indexes[:0], records: c.records[:0], isChanged: c.isChanged[:0],
+func getSortKey(index AccountIndex) uint32 { return accountproof.GetChangedKey(uint32(index)) }
+
+// resetChanges makes indexes, without NoAccount, the accounts of the set, with unspecified records. It sets positions[i] to the position of indexes[i].
+func (c *changeSet) resetChanges(indexes []AccountIndex, positions []int32, sorter *radixsort.Sorter) {
+	items := sorter.AllocateItems(len(indexes))
+	for position, index := range indexes {
+		// NoAccount has the highest key.
+		items[position] = radixsort.Item{Key: getSortKey(index), Position: uint32(position)}
 	}
-	clear(c.slots)
-	clear(c.filter)
+	items = sorter.SortItems()
+	for ; len(items) > 0 && items[len(items)-1].Key == getSortKey(NoAccount); items = items[:len(items)-1] {
+		positions[items[len(items)-1].Position] = noPosition
+	}
+	distinct, last, previousKey := resizeSlice(c.indexes, len(items)), -1, getSortKey(NoAccount)
+	for _, item := range items {
+		// A branch here would be mispredicted for busy accounts.
+		last += int(-uint64(item.Key^previousKey) >> 63)
+		distinct[last], positions[item.Position], previousKey = indexes[item.Position], int32(last), item.Key
+	}
+	count := last + 1
+	*c = changeSet{indexes: distinct[:count], records: resizeSlice(c.records, count), isChanged: resizeSlice(c.isChanged, count), sortedCount: count}
+	clear(c.isChanged)
 }
 
-func (c *changeSet) getFilterBit(index AccountIndex) (bits *byte, mask byte) {
-	position := uint(c.hasher.getFirstPosition(index, 8*len(c.filter)))
-	return &c.filter[position/8], 1 << (position % 8)
+// resizeSlice returns size elements with unspecified content, in the memory of slice if it is large enough.
+func resizeSlice[T any](slice []T, size int) []T { return slices.Grow(slice[:0], size)[:size] }
+
+func (c *changeSet) findPosition(index AccountIndex) (position int, found bool) {
+	if position, found = c.laterPositions[index]; found {
+		return position, true
+	}
+	return slices.BinarySearchFunc(c.indexes[:c.sortedCount], getSortKey(index), func(listed AccountIndex, key uint32) int {
+		return int(getSortKey(listed)) - int(key)
+	})
 }
 
-// probeSlots returns the slot of index, or the empty slot for inserting it.
-func (c *changeSet) probeSlots(index AccountIndex) *uint32 {
-	for position := c.hasher.getFirstPosition(index, len(c.slots)); ; position++ {
-		if position == len(c.slots) {
-			position = 0
-		}
-		if slot := &c.slots[position]; *slot == 0 || c.indexes[*slot-1] == index {
-			return slot
-		}
+// appendAccount adds an account that the set does not have, and returns its position.
+func (c *changeSet) appendAccount(index AccountIndex, value record) int {
+	if c.laterPositions == nil {
+		c.laterPositions = map[AccountIndex]int{}
 	}
+	c.laterPositions[index] = len(c.indexes)
+	c.indexes, c.records, c.isChanged = append(c.indexes, index), append(c.records, value), append(c.isChanged, false)
+	return len(c.indexes) - 1
 }
 
-func (c *changeSet) getRecord(index AccountIndex) (record, bool) {
-	if bits, mask := c.getFilterBit(index); *bits&mask == 0 {
-		return record{}, false
-	}
-	if slot := *c.probeSlots(index); slot != 0 {
-		return c.records[slot-1], true
-	}
-	return record{}, false
+// changeRecord returns the record at position, which the caller changes before the next appendAccount.
+func (c *changeSet) changeRecord(position int) *record {
+	c.isChanged[position] = true
+	return &c.records[position]
 }
 
-// insertAccount returns the position of index in c.indexes. A new account has a zero record.
-func (c *changeSet) insertAccount(index AccountIndex) int {
-	slot := c.probeSlots(index)
-	if *slot == 0 {
-		c.indexes, c.records, c.isChanged = append(c.indexes, index), append(c.records, record{}), append(c.isChanged, false)
-		*slot = uint32(len(c.indexes))
-		bits, mask := c.getFilterBit(index)
-		*bits |= mask
-	}
-	return int(*slot - 1)
-}
-
-func (c *changeSet) setRecord(index AccountIndex, value record) {
-	position := c.insertAccount(index)
-	c.records[position], c.isChanged[position] = value, true
-}
-
-// removeUnchanged removes the accounts that were only loaded.
-func (c *changeSet) removeUnchanged() {
-	if !slices.Contains(c.isChanged, false) {
-		return
-	}
-	loaded := *c
-	c.indexes, c.records, c.isChanged = c.indexes[:0], c.records[:0], c.isChanged[:0]
-	clear(c.slots)
-	clear(c.filter)
-	for position, isChanged := range loaded.isChanged {
-		if isChanged {
-			c.setRecord(loaded.indexes[position], loaded.records[position])
-		}
-	}
-}
-
-func (c *changeSet) createAccount(address *chain.PublicKey, index AccountIndex) {
+// createAccount returns the position of the new account.
+func (c *changeSet) createAccount(address *chain.PublicKey, index AccountIndex) int {
 	if c.newIndexes == nil {
 		c.newIndexes = map[chain.PublicKey]AccountIndex{}
 	}
 	c.newAddresses, c.newIndexes[*address] = append(c.newAddresses, *address), index
-	c.setRecord(index, record{})
+	position := c.appendAccount(index, record{})
+	c.isChanged[position] = true
+	return position
 }
 
-// blockView is the state inside a block: its own changes, those of its speculated ancestors, and
-// the table. Its methods need the table's read lock.
-type blockView struct {
-	ledger    *Ledger
-	rules     chain.RulesVersion
-	ancestors []*blockResult
-	changes   *changeSet
-	replay    *replay.Change
-	time      chain.Timestamp
-	// sealEnd is that of the parent.
-	sealEnd transfer.Key
-	// treasuryIndex is set from rules version 2 on. It is NoAccount if the account table was full at the activation.
-	treasuryIndex AccountIndex
-	// readError is set by a failed read, and invalidates changes.
-	readError error
-}
-
-func (v *blockView) getAccountCount() AccountIndex {
-	createdCount := len(v.changes.newAddresses)
-	for _, ancestor := range v.ancestors {
-		createdCount += len(ancestor.changes.newAddresses)
-	}
-	return v.ledger.table.accountCount + AccountIndex(createdCount)
-}
-
-func (v *blockView) createAccount(address *chain.PublicKey) AccountIndex {
-	index := v.getAccountCount()
-	v.changes.createAccount(address, index)
-	return index
-}
-
-// resolveAccount returns index, or the index of address if index is NoAccount.
-func (v *blockView) resolveAccount(index AccountIndex, address *chain.PublicKey) AccountIndex {
-	if index != NoAccount {
-		return index
-	}
-	if index, found := v.changes.newIndexes[*address]; found {
-		return index
-	}
-	for _, ancestor := range v.ancestors {
-		if index, found := ancestor.changes.newIndexes[*address]; found {
-			return index
+// finishChanges removes the accounts that were only loaded, and sorts the others.
+func (c *changeSet) finishChanges(sorter *radixsort.Sorter) {
+	if len(c.laterPositions) > 0 || slices.Contains(c.isChanged, false) {
+		var changed []radixsort.Item
+		for position, isChanged := range c.isChanged {
+			if isChanged {
+				changed = append(changed, radixsort.Item{Key: getSortKey(c.indexes[position]), Position: uint32(position)})
+			}
 		}
+		copy(sorter.AllocateItems(len(changed)), changed)
+		indexes, records := make([]AccountIndex, len(changed)), make([]record, len(changed))
+		for rank, item := range sorter.SortItems() {
+			indexes[rank], records[rank] = c.indexes[item.Position], c.records[item.Position]
+		}
+		c.indexes, c.records = indexes, records
 	}
-	index, err := v.ledger.table.findAccount(address)
-	if err != nil {
-		v.readError = err
-		return NoAccount
-	}
-	return index
+	c.sortedCount, c.laterPositions = len(c.indexes), nil
 }
 
-// loadRecords adds at most prefetchBatchSize accounts to v.changes, so that their cache misses overlap. It skips NoAccount.
-func (v *blockView) loadRecords(indexes []AccountIndex) {
-	changes, first := v.changes, len(v.changes.indexes)
-	for _, index := range indexes {
-		if index != NoAccount {
-			changes.insertAccount(index)
+// copyRecords copies the records of those accounts of c that the finished set source has, and sets isFound for them.
+func (c *changeSet) copyRecords(source *changeSet, isFound []bool) {
+	indexes, sourceIndexes := c.indexes, source.indexes
+	for position, sourcePosition := 0, 0; position < len(indexes) && sourcePosition < len(sourceIndexes); {
+		index, differentBits := indexes[position], indexes[position]^sourceIndexes[sourcePosition]
+		if differentBits == 0 {
+			c.records[position], isFound[position] = source.records[sourcePosition], true
+			position, sourcePosition = position+1, sourcePosition+1
+			continue
 		}
+		// The lowest different bit decides the order.
+		isSourceFirst := int(-uint64(index&differentBits&-differentBits) >> 63)
+		position, sourcePosition = position+1-isSourceFirst, sourcePosition+isSourceFirst
 	}
-	var reads recordReads
-	for position := first; position < len(changes.indexes); position++ {
-		if changed, found := v.findAncestorRecord(changes.indexes[position]); found {
-			changes.records[position] = changed
-		} else {
-			reads.addRead(changes.indexes[position], position)
-		}
-	}
-	if err := v.ledger.table.readRecords(changes.records, &reads); err != nil {
-		v.readError = err
-	}
-}
-
-func (v *blockView) findAncestorRecord(index AccountIndex) (record, bool) {
-	for depth := len(v.ancestors) - 1; depth >= 0; depth-- {
-		if changed, found := v.ancestors[depth].changes.getRecord(index); found {
-			return changed, true
-		}
-	}
-	return record{}, false
-}
-
-func (v *blockView) getRecord(index AccountIndex) record {
-	if slot := *v.changes.probeSlots(index); slot != 0 {
-		return v.changes.records[slot-1]
-	}
-	if changed, found := v.findAncestorRecord(index); found {
-		return changed
-	}
-	stored, err := v.ledger.table.getRecord(index)
-	if err != nil {
-		v.readError = err
-	}
-	return stored
 }

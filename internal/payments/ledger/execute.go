@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/parallel"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -82,8 +83,8 @@ func (l *Ledger) executeBlock(block *chain.Block, payload *Payload) (outcomes []
 func (l *Ledger) applyResult(result *blockResult) {
 	l.tableLock.Lock()
 	defer l.tableLock.Unlock()
-	l.table.applyChanges(&result.changes, len(result.outcomes))
-	l.table.replaySet.ApplyChange(&result.replay)
+	entryCount := len(result.outcomes)
+	parallel.RunTasks(entryCount, func() { l.table.replaySet.ApplyChange(&result.replay) }, func() { l.table.applyChanges(&result.changes, entryCount) })
 	l.table.height, l.table.recent = result.commit.Height, result.recent
 	if result.isLastOfEra {
 		l.table.checkpointAccountCount = l.table.accountCount

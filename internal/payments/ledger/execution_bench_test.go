@@ -41,6 +41,8 @@ type executionRun struct {
 	last    chain.Block
 	// pending has the speculated payload of each ledger.
 	pending []application.Payload
+	// serialTime is the wall time in Speculate and Execute.
+	serialTime time.Duration
 }
 
 func (r *executionRun) drawAccount() ledger.AccountIndex {
@@ -75,6 +77,7 @@ func (r *executionRun) processBlock(block *chain.Block, encoded []byte) {
 		payload, err := state.DecodePayload(encoded)
 		testutil.RequireNoError(r, err)
 		payload.AdoptCommit(&chain.Commit{OutcomeCount: 1})
+		start := time.Now()
 		_, _, err = state.Speculate(block, payload)
 		testutil.RequireNoError(r, err)
 		if parent := r.pending[index]; parent != nil {
@@ -84,7 +87,7 @@ func (r *executionRun) processBlock(block *chain.Block, encoded []byte) {
 			}
 			parent.(*ledger.Payload).Release()
 		}
-		r.pending[index] = payload
+		r.pending[index], r.serialTime = payload, r.serialTime+time.Since(start)
 	}
 	r.last = *block
 }
@@ -115,7 +118,7 @@ func getAllocatedBytes() uint64 {
 func BenchmarkExecution(b *testing.B) {
 	for _, load := range []executionLoad{
 		{1e6, 300, 10, 1}, {1e6, 1500, 15, 1}, {1e6, 4000, 16, 1}, {1e7, 300, 10, 1}, {1e7, 1500, 15, 1}, {1e7, 4000, 16, 1},
-		{1e6, 300, 10, 5}, {1e6, 1500, 15, 5},
+		{1e6, 300, 10, 5}, {1e6, 1500, 15, 5}, {1e6, 16_000, 25, 1}, {1e8, 400, 25, 1},
 	} {
 		b.Run(fmt.Sprintf("accounts=%dM/block=%d/ledgers=%d", load.accountCount/1e6, load.blockSize, load.ledgerCount), load.runBenchmark)
 	}
@@ -124,7 +127,9 @@ func BenchmarkExecution(b *testing.B) {
 func (l executionLoad) runBenchmark(b *testing.B) {
 	r := executionRun{B: b, executionLoad: l, random: rand.New(rand.NewPCG(1, 2)), pending: make([]application.Payload, l.ledgerCount)}
 	for range l.ledgerCount {
-		r.ledgers = append(r.ledgers, pooltest.OpenLedger(b, pooltest.NewNetwork(b, 1), nil, l.accountCount))
+		network := pooltest.NewNetwork(b, 1)
+		network.Parameters.MaxPayloadBytes, network.Parameters.ReplayCapacity = chain.MaxPayloadLimit, 1<<24
+		r.ledgers = append(r.ledgers, pooltest.OpenLedger(b, network, nil, l.accountCount))
 	}
 	r.last.ID = r.ledgers[0].GetLastCommit().BlockID
 	for range 32 * l.blocksPerSecond {
@@ -133,7 +138,8 @@ func (l executionLoad) runBenchmark(b *testing.B) {
 	var cpuTimes []time.Duration
 	var totalTime time.Duration
 	var allocatedBytes uint64
-	maxAnonymousKiB := 0
+	maxAnonymousKiB, startStats := 0, r.ledgers[0].GetStats()
+	r.serialTime = 0
 	for b.Loop() {
 		block, encoded := r.buildBlock()
 		startBytes, startTime := getAllocatedBytes(), getCPUTime(b)
@@ -152,6 +158,8 @@ func (l executionLoad) runBenchmark(b *testing.B) {
 	transferCount := float64(b.N*l.blockSize) * ledgerCount
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(totalTime)/transferCount, "cpu-ns/transfer")
+	b.ReportMetric(float64(r.serialTime)/transferCount, "serial-ns/transfer")
+	b.ReportMetric(float64(r.ledgers[0].GetStats().FlushedBytes-startStats.FlushedBytes)*ledgerCount/transferCount, "written-B/transfer")
 	b.ReportMetric(float64(allocatedBytes)/transferCount, "allocated-B/transfer")
 	for unit, index := range map[string]int{"p50-ms/block": b.N / 2, "p99-ms/block": b.N * 99 / 100, "max-ms/block": b.N - 1} {
 		b.ReportMetric(cpuTimes[index].Seconds()*1000/ledgerCount, unit)

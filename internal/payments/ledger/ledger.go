@@ -120,6 +120,7 @@ type Ledger struct {
 	checkpointSnapshotHeight chain.Height
 	outcomeTree              transfer.Tree
 	outcomeLeaves
+	viewMemory    viewMemory
 	flushes       []*flush
 	flushContext  context.Context
 	cancelFlushes context.CancelFunc

@@ -92,16 +92,7 @@ func (g *stagedReplaySet) addOrderedKeys(entries []Entry, outcomes []byte) {
 
 // adoptOrderedKeys stages every chunk if the recorded keys are the whole set.
 func (g *stagedReplaySet) adoptOrderedKeys() error {
-	set := replay.NewSet()
-	var change replay.Change
-	for keys := range slices.Chunk(g.orderedKeys, baseSealLimit) {
-		change.Reset(set, nil)
-		for _, key := range keys {
-			change.AddKey(key)
-		}
-		set.ApplyChange(&change)
-	}
-	if encoded := set.Freeze(); int(encoded.GetSize()) == g.manifest.replaySize {
+	if encoded := replay.BuildSet(g.orderedKeys).Freeze(); int(encoded.GetSize()) == g.manifest.replaySize {
 		return g.adoptChunks(encoded)
 	}
 	return nil

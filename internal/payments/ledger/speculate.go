@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/parallel"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -108,20 +110,32 @@ func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 	// Only this goroutine changes the replay set, so it reads it without the lock.
 	result.replay.Reset(l.table.replaySet, ancestorChanges)
 	view := blockView{
-		ledger: l, rules: block.Rules, time: block.Time, sealEnd: transfer.GetSealEnd(&parent),
+		viewMemory: &l.viewMemory, ledger: l, rules: block.Rules, time: block.Time, sealEnd: transfer.GetSealEnd(&parent),
 		ancestors: l.speculated, changes: &result.changes, replay: &result.replay,
 	}
 	outcomes, err := view.applyPayload(payload)
 	if err != nil {
 		return err
 	}
-	commit.OutcomeCount, commit.OutcomeRoot = l.buildOutcomeTree(&result.tree, payload.entries, outcomes)
-	if block.Rules >= chain.RulesVersion2 {
-		result.replay.SealExpired(l.config.Network.ChainID, &parent, &commit, baseSealLimit+int(commit.OutcomeCount))
+	var parentChanges *recentChanges
+	if commit.IsExtended {
+		if parentChanges, err = l.getParentChanges(); err != nil {
+			return err
+		}
 	}
-	if result.recent, err = l.computeStateRoot(&commit, &result.changes); err != nil {
-		return err
-	}
+	// The tasks write different fields of commit.
+	orderedCount := len(outcomes) - bytes.Count(outcomes, []byte{Dropped})
+	parallel.RunTasks(orderedCount, func() {
+		if commit.IsExtended {
+			result.recent, commit.StateRoot = l.computeStateRoot(parentChanges, &commit, &result.changes)
+		}
+	}, func() {
+		commit.OutcomeCount, commit.OutcomeRoot = l.buildOutcomeTree(&result.tree, payload.entries, outcomes)
+	}, func() {
+		if block.Rules >= chain.RulesVersion2 {
+			result.replay.SealExpired(l.config.Network.ChainID, &parent, &commit, baseSealLimit+orderedCount)
+		}
+	})
 	result.commit, result.outcomes, result.isLastOfEra = commit, outcomes, block.IsLastOfEra()
 	l.speculated = append(l.speculated, result)
 	return nil

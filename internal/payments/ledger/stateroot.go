@@ -10,16 +10,8 @@ import (
 // recentChanges holds the changes that a state root covers.
 type recentChanges = accountproof.Changes
 
-// computeStateRoot sets commit.StateRoot for the block that follows the speculated ones. The snapshot of commit
-// must be set. Before the first block of rules version 2, no block may be speculated.
-func (l *Ledger) computeStateRoot(commit *chain.Commit, changes *changeSet) (*recentChanges, error) {
-	if !commit.IsExtended {
-		return nil, nil
-	}
-	parent, err := l.getParentChanges()
-	if err != nil {
-		return nil, err
-	}
+// computeStateRoot returns the changes after the block of commit, and their root. It reads only the height and the snapshot of commit.
+func (l *Ledger) computeStateRoot(parent *recentChanges, commit *chain.Commit, changes *changeSet) (*recentChanges, chain.Hash) {
 	block := accountproof.BlockChanges{
 		ChangeCount: len(changes.indexes), NewAddresses: changes.newAddresses,
 		GetChange: func(position int) (index uint32, balance, counter uint64) {
@@ -30,10 +22,10 @@ func (l *Ledger) computeStateRoot(commit *chain.Commit, changes *changeSet) (*re
 		block.FirstNewIndex = uint32(changes.newIndexes[changes.newAddresses[0]])
 	}
 	recent := parent.AddBlock(commit, l.store.catalog.snapshotInterval, &block)
-	commit.StateRoot = recent.ComputeStateRoot()
-	return recent, nil
+	return recent, recent.ComputeStateRoot()
 }
 
+// getParentChanges returns the changes after the speculated blocks. Before the first block of rules version 2, no block may be speculated.
 func (l *Ledger) getParentChanges() (*recentChanges, error) {
 	if count := len(l.speculated); count > 0 {
 		return l.speculated[count-1].recent, nil

@@ -74,6 +74,19 @@ func (t *accountTable) findAccount(address *chain.PublicKey) (AccountIndex, erro
 	return t.layout.findAddress(address)
 }
 
+// findAccounts is findAccount for at most prefetchBatchSize addresses, with overlapping misses.
+func (t *accountTable) findAccounts(indexes []AccountIndex, addresses []*chain.PublicKey) error {
+	if err := t.layout.findAddresses(indexes, addresses); err != nil {
+		return err
+	}
+	for position, index := range indexes {
+		if index == NoAccount {
+			indexes[position] = t.findNewAccount(addresses[position])
+		}
+	}
+	return nil
+}
+
 // findNewAccount searches only the accounts that the overlays created.
 func (t *accountTable) findNewAccount(address *chain.PublicKey) AccountIndex {
 	for _, overlay := range t.overlays {
@@ -110,9 +123,14 @@ type recordReads struct {
 	count     int
 }
 
-func (r *recordReads) addRead(index AccountIndex, position int) {
+// addReadUnless has no branch that depends on isSkipped. The list must not be full.
+func (r *recordReads) addReadUnless(isSkipped bool, index AccountIndex, position int) {
 	r.indexes[r.count], r.positions[r.count] = index, int32(position)
-	r.count++
+	increment := 1
+	if isSkipped {
+		increment = 0
+	}
+	r.count += increment
 }
 
 // readRecords is getRecord for each of reads, which it overwrites. Their cache misses overlap.
@@ -122,11 +140,10 @@ func (t *accountTable) readRecords(records []record, reads *recordReads) (err er
 		overlay.records.prefetchSlots(indexes)
 		reads.count = 0
 		for number, index := range indexes {
-			if changed, found := overlay.records.getRecord(index); found {
-				records[reads.positions[number]] = changed
-			} else {
-				reads.addRead(index, int(reads.positions[number]))
-			}
+			position := reads.positions[number]
+			changed, found := overlay.records.getRecord(index)
+			records[position] = changed
+			reads.addReadUnless(found, index, int(position))
 		}
 	}
 	t.layout.prefetchRecords(reads.indexes[:reads.count])

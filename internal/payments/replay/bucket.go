@@ -78,16 +78,26 @@ func (b *bucket) findPage(id *chain.Hash) int {
 	return low
 }
 
-// estimatePosition returns the page of id, and an index in it that is close to that of id if the ids are uniform. It reads no page.
-func (b *bucket) estimatePosition(id *chain.Hash) (pageIndex, index int) {
-	pageIndex = b.findPage(id)
+// findPageNear is findPage, and faster if the result is hint or the page after it.
+func (b *bucket) findPageNear(hint int, id *chain.Hash) int {
+	if prefix := getPrefix(id); hint+2 < len(b.pages) {
+		if near := b.pages[hint : hint+3]; near[0].prefix < prefix && prefix < near[2].prefix && prefix != near[1].prefix {
+			_, isAbove := bits.Sub64(near[1].prefix, prefix, 0)
+			return hint + int(isAbove)
+		}
+	}
+	return b.findPage(id)
+}
+
+// estimateIndex returns an index in the page of id that is close to that of id if the ids are uniform. It reads no page.
+func (b *bucket) estimateIndex(pageIndex int, id *chain.Hash) int {
 	p, endPrefix := &b.pages[pageIndex], uint64(math.MaxUint64)
 	if pageIndex+1 < len(b.pages) {
 		endPrefix = b.pages[pageIndex+1].prefix
 	}
 	// The shifts keep the product within 64 bits, and the added 1 keeps the index within the page.
 	offset, width := (max(getPrefix(id), p.prefix)-p.prefix)>>8, (endPrefix-p.prefix)>>8+1
-	return pageIndex, int(offset * uint64(len(p.ids)) / width)
+	return int(offset * uint64(len(p.ids)) / width)
 }
 
 // searchFrom returns the index of id, or the index for inserting it. It starts at index.
@@ -109,8 +119,8 @@ func (p *page) searchFrom(index int, id *chain.Hash) (_ int, found bool) {
 
 // findID returns the position of id, or the position for inserting it.
 func (b *bucket) findID(id *chain.Hash) (pageIndex, index int, found bool) {
-	pageIndex, index = b.estimatePosition(id)
-	index, found = b.pages[pageIndex].searchFrom(index, id)
+	pageIndex = b.findPage(id)
+	index, found = b.pages[pageIndex].searchFrom(b.estimateIndex(pageIndex, id), id)
 	return pageIndex, index, found
 }
 
@@ -151,8 +161,8 @@ func (b *bucket) insertIDs(ids, buffer []chain.Hash) []chain.Hash {
 		b.divideIDs(0, 0, ids)
 		return buffer
 	}
-	for len(ids) > 0 {
-		pageIndex := b.findPage(&ids[0])
+	for pageIndex := 0; len(ids) > 0; {
+		pageIndex = b.findPageNear(pageIndex, &ids[0])
 		p := &b.pages[pageIndex]
 		if count := b.countBelowPage(ids, pageIndex+1); len(p.ids)+count <= pageCapacity {
 			p.makeWritable()

@@ -1,11 +1,11 @@
 package replay
 
 import (
-	"math"
 	"runtime"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/radixsort"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
@@ -18,9 +18,13 @@ type Change struct {
 	// startCount is the number of ids before the block.
 	startCount int
 
-	added keyList
-	// minExpiresAt is the earliest expiry in added.
-	minExpiresAt uint64
+	// added has the distinct offered keys until SealExpired, and then those that the block has ordered.
+	added sortedKeys
+	// ranks has the index in added.keys of each offered key. isInherited and isAdded belong to added.keys.
+	ranks                []uint32
+	isInherited, isAdded []bool
+	addedCount           int
+	sorter               radixsort.Sorter
 	// seal is nil if the block seals no range.
 	seal *BlockSeal
 }
@@ -35,42 +39,61 @@ func (c *Change) Reset(base *Set, ancestors []*Change) {
 			c.startCount -= len(ancestor.seal.Keys)
 		}
 	}
-	c.DiscardKeys()
+	c.OfferKeys(nil)
 }
 
-// DiscardKeys reverts every AddKey since Reset.
-func (c *Change) DiscardKeys() {
-	c.added.clearKeys()
-	c.minExpiresAt, c.seal = math.MaxUint64, nil
-}
-
-// GetSetSize returns the number of ids, with those that the block has added so far.
-func (c *Change) GetSetSize() int { return c.startCount + len(c.added.keys) }
-
-// FindInherited sets isFound[i] to whether an earlier block ordered keys[i], which must not have expired.
-func (c *Change) FindInherited(isFound []bool, keys []transfer.Key) {
-	c.base.findKeys(isFound, keys)
-	for _, ancestor := range c.ancestors {
-		for index := range keys {
-			if ancestor.added.containsID(&keys[index].ID) {
-				isFound[index] = true
-			}
+// OfferKeys looks up the keys of all entries of the block, which the other methods then identify by their positions.
+// It reverts every AddKey. Its result for a sealed key is unspecified.
+func (c *Change) OfferKeys(keys []transfer.Key) {
+	c.ranks = slices.Grow(c.ranks[:0], len(keys))[:len(keys)]
+	distinct, items := slices.Grow(c.added.keys[:0], len(keys)), sortKeys(&c.sorter, keys)
+	for rank, item := range items {
+		if key := &keys[item.Position]; rank == 0 || item.Key != items[rank-1].Key || *key != distinct[len(distinct)-1] {
+			distinct = append(distinct, *key)
 		}
+		c.ranks[item.Position] = uint32(len(distinct) - 1)
+	}
+	c.added.keys, c.addedCount, c.seal = distinct, 0, nil
+	c.isInherited, c.isAdded = slices.Grow(c.isInherited[:0], len(distinct))[:len(distinct)], slices.Grow(c.isAdded[:0], len(distinct))[:len(distinct)]
+	clear(c.isAdded)
+	c.base.findKeys(c.isInherited, distinct)
+	for _, ancestor := range c.ancestors {
+		ancestor.added.markContained(c.isInherited, distinct)
 	}
 }
 
-// HasAdded reports whether this block ordered the transfer with id.
-func (c *Change) HasAdded(id *chain.Hash) bool { return c.added.containsID(id) }
+// GetSetSize returns the number of ids, with those that the block has added so far.
+func (c *Change) GetSetSize() int { return c.startCount + c.addedCount }
 
-// AddKey adds a key that has not expired and that neither this nor an earlier block ordered.
-func (c *Change) AddKey(key transfer.Key) {
-	c.added.appendKey(&key)
-	c.minExpiresAt = min(c.minExpiresAt, key.ExpiresAt)
+// IsOrdered reports whether this or an earlier block ordered the offered key at position.
+func (c *Change) IsOrdered(position int) bool {
+	rank := c.ranks[position]
+	return c.isInherited[rank] || c.isAdded[rank]
+}
+
+// AddKey adds the offered key at position. It must not have expired, and IsOrdered must be false.
+func (c *Change) AddKey(position int) {
+	c.isAdded[c.ranks[position]] = true
+	c.addedCount++
+}
+
+// removeUnadded reduces the offered keys to the added ones.
+func (c *Change) removeUnadded() {
+	if offered := c.added.keys; c.addedCount < len(offered) {
+		c.added.keys = offered[:0]
+		for rank, isAdded := range c.isAdded {
+			if isAdded {
+				c.added.keys = append(c.added.keys, offered[rank])
+			}
+		}
+	}
+	c.added.buildFilter()
 }
 
 // SealExpired completes the change, and sets the seal fields of commit, which follows parent. The block seals the
 // expired keys from the parent's seal on, but at most maxCount. No key that it added may have expired.
 func (c *Change) SealExpired(chainID chain.Hash, parent, commit *chain.Commit, maxCount int) {
+	c.removeUnadded()
 	end := transfer.GetSealEnd(parent)
 	if firstLiveKey := (transfer.Key{ExpiresAt: commit.Time.ToSeconds() + 1}); transfer.CompareKeys(end, firstLiveKey) < 0 {
 		content := c.collectExpired(transfer.KeyRange{Start: end, End: firstLiveKey}, maxCount)
@@ -85,14 +108,9 @@ func (c *Change) SealExpired(chainID chain.Hash, parent, commit *chain.Commit, m
 func (c *Change) collectExpired(expired transfer.KeyRange, maxCount int) transfer.Segment {
 	var speculated []transfer.Key
 	for _, ancestor := range c.ancestors {
-		if ancestor.minExpiresAt >= expired.End.ExpiresAt {
-			continue
-		}
-		for _, key := range ancestor.added.keys {
-			if expired.Contains(key) {
-				speculated = append(speculated, key)
-			}
-		}
+		start, _ := slices.BinarySearchFunc(ancestor.added.keys, expired.Start, transfer.CompareKeys)
+		end, _ := slices.BinarySearchFunc(ancestor.added.keys, expired.End, transfer.CompareKeys)
+		speculated = append(speculated, ancestor.added.keys[start:end]...)
 	}
 	// One more key than maxCount is the end of a shortened range.
 	keys := c.base.listRange(expired, maxCount+1)

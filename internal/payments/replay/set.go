@@ -13,12 +13,10 @@ package replay
 import (
 	"cmp"
 	"iter"
-	"math"
 	"runtime"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/radixsort"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
@@ -29,7 +27,8 @@ type Set struct {
 	count   int
 	// recentSeals is a cache. It is not consensus state.
 	recentSeals sealCache
-	insertion   insertionMemory
+	// insertedIDs and windowIDs are the reusable memory of insertKeys.
+	insertedIDs, windowIDs []chain.Hash
 }
 
 // NewSet returns an empty set.
@@ -51,7 +50,7 @@ func (s *Set) findBucket(expiresAt uint64) (index int, found bool) {
 // searchBatchSize is the number of searches whose cache misses overlap.
 const searchBatchSize = 64
 
-// searchStart is the result of bucket.estimatePosition. page is nil if the set has no such bucket.
+// searchStart is the result of bucket.estimateIndex. page is nil if the set has no such bucket.
 type searchStart struct {
 	page  *page
 	index int
@@ -60,12 +59,13 @@ type searchStart struct {
 // startSearches fills starts for at most searchBatchSize keys, and loads the ids around each. It computes all
 // addresses first, so that more loads fit in the processor's reorder buffer.
 func (s *Set) startSearches(starts *[searchBatchSize]searchStart, keys []transfer.Key) {
+	pageIndex := 0
 	for position := range keys {
 		starts[position] = searchStart{}
 		if bucketIndex, found := s.findBucket(keys[position].ExpiresAt); found {
 			b := &s.buckets[bucketIndex]
-			pageIndex, index := b.estimatePosition(&keys[position].ID)
-			starts[position] = searchStart{page: &b.pages[pageIndex], index: index}
+			pageIndex = b.findPageNear(pageIndex, &keys[position].ID)
+			starts[position] = searchStart{page: &b.pages[pageIndex], index: b.estimateIndex(pageIndex, &keys[position].ID)}
 		}
 	}
 	var loaded byte
@@ -78,7 +78,7 @@ func (s *Set) startSearches(starts *[searchBatchSize]searchStart, keys []transfe
 	runtime.KeepAlive(loaded)
 }
 
-// findKeys sets isFound[i] to whether the transfer with keys[i] was ordered and is not sealed.
+// findKeys sets isFound[i] to whether the transfer with keys[i] was ordered and is not sealed. Sorted keys are fastest.
 func (s *Set) findKeys(isFound []bool, keys []transfer.Key) {
 	defer runtime.KeepAlive(s)
 	var starts [searchBatchSize]searchStart
@@ -121,52 +121,27 @@ func (s *Set) ApplyChange(change *Change) {
 	}
 }
 
-// insertionMemory is the reusable memory of insertKeys.
-type insertionMemory struct {
-	sorter      radixsort.Sorter
-	ids, window []chain.Hash
+// BuildSet returns the set of keys, which it sorts.
+func BuildSet(keys []transfer.Key) *Set {
+	slices.SortFunc(keys, transfer.CompareKeys)
+	set := NewSet()
+	set.insertKeys(slices.Compact(keys))
+	return set
 }
 
-// sortKeys returns the positions of keys in ascending order of the keys.
-func (m *insertionMemory) sortKeys(keys []transfer.Key) []radixsort.Item {
-	minExpiresAt := uint64(math.MaxUint64)
-	for position := range keys {
-		minExpiresAt = min(minExpiresAt, keys[position].ExpiresAt)
-	}
-	items := m.sorter.AllocateItems(len(keys))
-	for position := range keys {
-		// The item's key has the same order as the transfer's, but more ties.
-		key := &keys[position]
-		coarseKey := min(key.ExpiresAt-minExpiresAt, 1<<16)<<16 | getPrefix(&key.ID)>>48
-		items[position] = radixsort.Item{Key: uint32(min(coarseKey, math.MaxUint32)), Position: uint32(position)}
-	}
-	items = m.sorter.SortItems()
-	for start, end := 0, 1; end <= len(items); end++ {
-		if end < len(items) && items[end].Key == items[start].Key {
-			continue
-		}
-		if end-start > 1 {
-			slices.SortFunc(items[start:end], func(a, b radixsort.Item) int { return transfer.CompareKeys(keys[a.Position], keys[b.Position]) })
-		}
-		start = end
-	}
-	return items
-}
-
-// insertKeys adds keys that the set does not contain. In sorted order, all keys of a page move its ids only once.
+// insertKeys adds sorted keys that the set does not contain. All keys of a page move its ids only once.
 func (s *Set) insertKeys(keys []transfer.Key) {
 	s.count += len(keys)
-	memory := &s.insertion
-	for items := memory.sortKeys(keys); len(items) > 0; {
-		expiresAt, ids := keys[items[0].Position].ExpiresAt, memory.ids[:0]
-		for ; len(items) > 0 && keys[items[0].Position].ExpiresAt == expiresAt; items = items[1:] {
-			ids = append(ids, keys[items[0].Position].ID)
+	for len(keys) > 0 {
+		expiresAt, ids := keys[0].ExpiresAt, s.insertedIDs[:0]
+		for ; len(keys) > 0 && keys[0].ExpiresAt == expiresAt; keys = keys[1:] {
+			ids = append(ids, keys[0].ID)
 		}
 		index, found := s.findBucket(expiresAt)
 		if !found {
 			s.buckets = slices.Insert(s.buckets, index, bucket{arena: s.arena, expiresAt: expiresAt})
 		}
-		memory.ids, memory.window = ids, s.buckets[index].insertIDs(ids, memory.window)
+		s.insertedIDs, s.windowIDs = ids, s.buckets[index].insertIDs(ids, s.windowIDs)
 	}
 }
 

@@ -89,26 +89,33 @@ type modelRun struct {
 	shortenedCount int
 }
 
-func isOrdered(change *Change, key transfer.Key) bool {
-	var isInherited [1]bool
-	change.FindInherited(isInherited[:], []transfer.Key{key})
-	return isInherited[0] || change.HasAdded(&key.ID)
-}
-
 func (r *modelRun) speculateBlock() {
 	parent, change := r.states[len(r.states)-1], new(Change)
 	next := modelState{keys: slices.Clone(parent.keys), second: parent.second + []uint64{0, 0, 0, 0, 0, 1, 1, 1, 1, 9}[r.random.IntN(10)]}
 	change.Reset(r.set, r.changes)
+	var offered []transfer.Key
 	for range r.random.IntN(200) {
 		r.serial++
-		key := transfer.Key{ExpiresAt: next.second + r.random.Uint64N(3), ID: r.generateID(r.random, r.serial)}
-		if isOrdered(change, key) {
-			r.Fatalf("new key %v is in the set", key)
+		offered = append(offered, transfer.Key{ExpiresAt: next.second + r.random.Uint64N(3), ID: r.generateID(r.random, r.serial)})
+		if known := [][]transfer.Key{parent.keys, offered}[r.random.IntN(2)]; len(known) > 0 {
+			if old := known[r.random.IntN(len(known))]; old.ExpiresAt >= next.second {
+				offered = append(offered, old)
+			}
 		}
-		change.AddKey(key)
-		next.keys = append(next.keys, key)
-		if old := next.keys[r.random.IntN(len(next.keys))]; old.ExpiresAt >= next.second && !isOrdered(change, old) {
-			r.Fatalf("key %v is missing", old)
+	}
+	change.OfferKeys(offered)
+	isOrdered := map[transfer.Key]bool{}
+	for _, key := range parent.keys {
+		isOrdered[key] = true
+	}
+	for position, key := range offered {
+		if change.IsOrdered(position) != isOrdered[key] {
+			r.Fatalf("IsOrdered is %t for key %v, expected %t", !isOrdered[key], key, isOrdered[key])
+		}
+		// Execution drops some entries.
+		if !isOrdered[key] && r.random.IntN(10) != 0 {
+			change.AddKey(position)
+			next.keys, isOrdered[key] = append(next.keys, key), true
 		}
 	}
 	if change.GetSetSize() != len(next.keys) {
@@ -189,6 +196,7 @@ func buildUniformSet(secondCount, idsPerSecond int) *Set {
 		keys[index] = transfer.Key{ExpiresAt: uint64(index / idsPerSecond), ID: generateUniformID(random, 0)}
 	}
 	for block := range slices.Chunk(keys, 1+idsPerSecond/20) {
+		slices.SortFunc(block, transfer.CompareKeys)
 		set.insertKeys(block)
 	}
 	return set
@@ -202,7 +210,10 @@ func TestKeysOfOneBlockAreSortedAcrossDistantExpiries(t *testing.T) {
 			keys = append(keys, transfer.Key{ExpiresAt: expiresAt, ID: generateUniformID(random, 0)})
 		}
 	}
-	set.insertKeys(keys)
+	change := new(Change)
+	change.Reset(set, nil)
+	change.OfferKeys(keys)
+	set.insertKeys(change.added.keys)
 	if slices.SortFunc(keys, transfer.CompareKeys); !slices.Equal(slices.Collect(set.ListKeys()), keys) {
 		t.Fatal("the keys of the set differ from the sorted keys of the block")
 	}
@@ -307,17 +318,17 @@ func BenchmarkSteadyState(b *testing.B) {
 			random, set, change := rand.New(rand.NewPCG(5, 6)), NewSet(), new(Change)
 			var parent chain.Commit
 			height, blockSize := 0, load.rate/20
-			keys, isInherited := make([]transfer.Key, blockSize), make([]bool, blockSize)
+			keys := make([]transfer.Key, blockSize)
 			executeBlock := func() {
 				height++
 				change.Reset(set, nil)
 				for index := range keys {
 					keys[index] = transfer.Key{ExpiresAt: uint64(height/20 + 1 + load.firstOffset + random.IntN(load.offsetCount)), ID: generateUniformID(random, 0)}
 				}
-				change.FindInherited(isInherited, keys)
-				for index, key := range keys {
-					if !isInherited[index] && !change.HasAdded(&key.ID) {
-						change.AddKey(key)
+				change.OfferKeys(keys)
+				for position := range keys {
+					if !change.IsOrdered(position) {
+						change.AddKey(position)
 					}
 				}
 				commit := chain.Commit{Time: chain.Timestamp(50 * height)}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/payments/parallel"
 	"github.com/bulrush-network/bulrush/internal/payments/radixsort"
 )
 
@@ -53,7 +54,7 @@ func NewChanges(activation *Summary) *Changes {
 
 // BlockChanges describes the effect of one block.
 type BlockChanges struct {
-	// GetChange returns each changed or created account at one position below ChangeCount.
+	// GetChange returns each changed or created account at one position below ChangeCount. The order of GetChangedKey is fastest.
 	ChangeCount int
 	GetChange   func(position int) (index uint32, balance, counter uint64)
 	// NewAddresses are those of the created accounts, from FirstNewIndex on.
@@ -63,13 +64,17 @@ type BlockChanges struct {
 
 // encodeChanged returns sorted entries in the memory of buffers.
 func (b *BlockChanges) encodeChanged(buffers *mergeBuffers) []byte {
-	items := buffers.sorter.AllocateItems(b.ChangeCount)
+	items, isSorted := buffers.sorter.AllocateItems(b.ChangeCount), true
 	for position := range items {
 		index, _, _ := b.GetChange(position)
-		items[position] = radixsort.Item{Key: getChangedKey(index), Position: uint32(position)}
+		items[position] = radixsort.Item{Key: GetChangedKey(index), Position: uint32(position)}
+		isSorted = isSorted && items[max(0, position-1)].Key <= items[position].Key
+	}
+	if !isSorted {
+		items = buffers.sorter.SortItems()
 	}
 	entries := buffers.takeBuffer(len(items) * changedEntrySize)
-	for rank, item := range buffers.sorter.SortItems() {
+	for rank, item := range items {
 		_, balance, counter := b.GetChange(int(item.Position))
 		entry := (*[changedEntrySize]byte)(entries[rank*changedEntrySize:])
 		binary.BigEndian.PutUint32(entry[:], item.Key)
@@ -112,6 +117,8 @@ func (c *Changes) AddBlock(commit *chain.Commit, snapshotInterval chain.Height, 
 
 // addEntries merges entries into level 0. In each active level, it moves the entries of the next level's run for firstByte there.
 func (l *levelTrees) addEntries(f runFormat, entries []byte, firstByte byte, buffers *mergeBuffers) {
+	entryCount := len(entries) / f.entrySize
+	var hashTasks []func()
 	for depth := range activeLevelCount {
 		prefix := newKeyPrefix(firstByte, depth)
 		merged := f.mergeEntries(l[depth].findRun(prefix).entries, entries, buffers)
@@ -120,9 +127,11 @@ func (l *levelTrees) addEntries(f runFormat, entries []byte, firstByte byte, buf
 			start, end = f.findPrefixRange(merged, newKeyPrefix(firstByte, depth+1))
 		}
 		if entries = merged[start:end]; isChanged || len(entries) > 0 {
-			l[depth] = l[depth].replaceRun(prefix, f.buildRun(merged[:start], merged[end:]))
+			kept := bytes.Join([][]byte{merged[:start], merged[end:]}, nil)
+			hashTasks = append(hashTasks, func() { l[depth] = l[depth].replaceRun(prefix, f.buildRun(kept)) })
 		}
 	}
+	parallel.RunTasks(entryCount, hashTasks...)
 }
 
 // freezeLevels moves entries and all active levels to the frozen ones, which must be empty. A node that

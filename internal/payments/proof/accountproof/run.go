@@ -32,15 +32,15 @@ type runFormat struct{ keySize, entrySize, entriesPerPage int }
 var (
 	// createdFormat maps an address to its account index.
 	createdFormat = runFormat{keySize: addressSize, entrySize: addressSize + indexSize, entriesPerPage: 4}
-	// changedFormat maps the getChangedKey of an account to its record.
+	// changedFormat maps the GetChangedKey of an account to its record.
 	changedFormat = runFormat{keySize: indexSize, entrySize: changedEntrySize, entriesPerPage: 8}
 )
 
-// getChangedKey reverses the bits of index, so that any range of accounts is divided evenly among the key prefixes.
-func getChangedKey(index uint32) uint32 { return bits.Reverse32(index) }
+// GetChangedKey reverses the bits of index, so that any range of accounts is divided evenly among the key prefixes.
+func GetChangedKey(index uint32) uint32 { return bits.Reverse32(index) }
 
 func encodeChangedKey(index uint32) []byte {
-	return binary.BigEndian.AppendUint32(nil, getChangedKey(index))
+	return binary.BigEndian.AppendUint32(nil, GetChangedKey(index))
 }
 
 // run is an immutable list of entries in ascending order of their keys.
@@ -83,9 +83,8 @@ func hashPairs(hashes []chain.Hash) []chain.Hash {
 	return parents
 }
 
-// buildRun returns the run with a copy of the concatenated parts.
-func (f runFormat) buildRun(parts ...[]byte) run {
-	entries := bytes.Join(parts, nil)
+// buildRun returns the run of entries, which it retains.
+func (f runFormat) buildRun(entries []byte) run {
 	if len(entries) == 0 {
 		return run{}
 	}

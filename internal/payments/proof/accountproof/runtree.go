@@ -1,6 +1,7 @@
 package accountproof
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"sort"
 
@@ -103,7 +104,7 @@ func (t *runTree) extendRuns(f runFormat, depth int, entries []byte, buffers *me
 	for value := range 1 << prefixBitCounts[depth] {
 		prefix := keyPrefix{value: value, bitCount: prefixBitCounts[depth]}
 		if start, end := f.findPrefixRange(entries, prefix); start < end {
-			t = t.replaceRun(prefix, f.buildRun(f.mergeEntries(t.findRun(prefix).entries, entries[start:end], buffers)))
+			t = t.replaceRun(prefix, f.buildRun(bytes.Clone(f.mergeEntries(t.findRun(prefix).entries, entries[start:end], buffers))))
 		}
 	}
 	return t
