@@ -24,6 +24,3 @@ func (b *copyBudget) addTokens(now time.Time, count float64) {
 	tokens := b.getTokens(now)
 	b.tokens, b.refilledAt = max(tokens+count, min(tokens, -budgetTokensPerSecond)), now
 }
-
-// hasSurplus reports whether copies that are unlikely to help may be sent.
-func (b *copyBudget) hasSurplus(now time.Time) bool { return b.getTokens(now) > maxBudgetTokens/2 }

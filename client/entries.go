@@ -16,8 +16,6 @@ const (
 	// sends few large batches to at most maxPreferredCount nodes, or to more if those refuse.
 	maxPreferredCount           = 16
 	maxOverloadedPreferredCount = 64
-	// Under overload, each ranking replaces up to maxReplacedCount preferred nodes that refuse.
-	maxReplacedCount = 2
 	// One new route in probePeriod tries a random node that is not known to be
 	// slow, and one in slowProbePeriod any node. A node gets one probe per probeInterval.
 	probePeriod     = 32
@@ -49,9 +47,6 @@ type entryRecord struct {
 	score time.Duration
 	// progressAt is the time of the node's last final result, and probedAt that of its last probe.
 	progressAt, probedAt time.Time
-	attemptCount         int
-	// refusedAt is the time of the node's last refusal for lack of capacity.
-	refusedAt time.Time
 }
 
 // recordSample moves the averages a quarter of the way to the mean of
@@ -104,8 +99,8 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 		switch {
 		case record.hasFailed:
 			record.score = maxHedgeDelay
-		case isOverloaded:
-			record.score = 0 // Latencies show the backlog, and the capacity of every node is needed.
+		case isOverloaded && (member.attemptCount > 0 || now.Sub(member.refusedAt) > probeInterval):
+			record.score = 0 // Latencies show the backlog, and a node loses its share of the blocks if its clients leave.
 		case !record.isMeasured:
 			record.score = median / 6
 		case senderCount < minComparableRoutes:
@@ -124,7 +119,7 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 	if len(ranked) > 0 {
 		last := min(senderCount/routesPerNode, max(1, len(e.nodes.nodes)/preferredDivisor), maxPreferredCount-1,
 			len(ranked)-1)
-		e.needsNodes = isOverloaded || ranked[last].hasFailed
+		e.needsNodes = ranked[last].hasFailed
 		for last > 0 && ranked[last].hasFailed {
 			last--
 		}
@@ -138,7 +133,6 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 	maxCount, aliveAt := maxPreferredCount, time.Time{}
 	if isOverloaded {
 		maxCount = maxOverloadedPreferredCount
-		ranked = e.dropRefusingNodes(ranked, now.Add(-rankingInterval))
 	} else if now.Sub(e.lostNodeAt) < 4*median {
 		// Other nodes may have failed at the same time, so a replacement must first pass a probe.
 		aliveAt = now.Add(-median)
@@ -147,20 +141,6 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 	preferred := e.selectPreferred(ranked, maxCount, aliveAt)
 	e.preferred = preferred
 	e.nodes.preferred.Store(&preferred)
-}
-
-// dropRefusingNodes removes from candidates a few preferred nodes with a refusal at or after
-// refusedAt, if others can replace them. A fixed set of full pools would keep the client in
-// overload while the other nodes have room.
-func (e *entrySelector) dropRefusingNodes(candidates []*node, refusedAt time.Time) []*node {
-	remainingCount := min(maxReplacedCount, len(candidates)-maxOverloadedPreferredCount)
-	for _, member := range e.preferred {
-		if remainingCount > 0 && !member.refusedAt.Before(refusedAt) {
-			candidates = slices.DeleteFunc(candidates, func(candidate *node) bool { return candidate == member })
-			remainingCount--
-		}
-	}
-	return candidates
 }
 
 // selectPreferred returns up to maxCount of candidates: those that are preferred already, and then random ones,

@@ -152,7 +152,7 @@ func expectReleased(t *testing.T, client *Client) {
 	for _, stream := range s.streams {
 		attemptCount += stream.queuedCount + len(stream.written)
 	}
-	if attemptCount != 0 || len(s.routes) != 0 || len(s.claimGroups) != 0 || s.stats.InFlightCount != 0 {
+	if attemptCount != 0 || len(s.routes)+len(s.backlog) != 0 || len(s.claimGroups) != 0 || s.stats.InFlightCount != 0 {
 		t.Fatalf("%d attempts, %d routes, %d claim groups and %d submissions remain", attemptCount, len(s.routes), len(s.claimGroups), s.stats.InFlightCount)
 	}
 }

@@ -9,6 +9,8 @@ const (
 	maxPostponedDelays = 4
 	// stallHedgesPerDelay is the number of routes that are hedged per hedge delay while none was overtaken.
 	stallHedgesPerDelay = 16
+	// maxStallHedgeCount limits the transfers of each such hedge.
+	maxStallHedgeCount = 16
 )
 
 // getHedgeTime returns when the route's oldest submission is late. A route or a node with recent
@@ -58,7 +60,7 @@ func (s *submitter) hedgeLateRoutes() {
 	}
 }
 
-// hedgeRoute sends the route's transfers in flight to another node: all if their
+// hedgeRoute sends the route's transfers at the node of its oldest to another: all if that
 // node is suspected, and otherwise only the first few. Earlier copies stay open.
 func (s *submitter) hedgeRoute(current *route, isNodeSuspected bool, now time.Time) {
 	first := current.submissions[0]
@@ -78,16 +80,14 @@ func (s *submitter) hedgeRoute(current *route, isNodeSuspected bool, now time.Ti
 	if len(s.routes) < minComparableRoutes && current.entry.progressAt.Before(aliveAt) {
 		second = s.entries.selectEntry(now, aliveAt, []*node{late, current.entry})
 	}
-	copyCount, remainingCount := 0, current.inFlightCount
-	if !isNodeSuspected {
-		remainingCount = min(remainingCount, minWindow)
-	}
-	for index := 0; remainingCount > 0; index++ {
-		open := current.submissions[index]
-		if open.route != current || open.isWaiting {
+	copyCount := 0
+	for _, open := range current.submissions {
+		if !isNodeSuspected && copyCount >= maxStallHedgeCount {
+			break
+		}
+		if open.route != current || open.isWaiting || open.entry != late {
 			continue
 		}
-		remainingCount--
 		previousCount := open.sendCount
 		s.sendToEntry(open)
 		if second != nil {

@@ -212,7 +212,7 @@ func listLatencyScenarios() []latencyScenario {
 		{name: "all nodes down for 3 s", injectFault: setBehavior(300, behaviorKilled), faultDuration: 3 * time.Second,
 			maxP99: 6 * time.Second},
 		// Pools shrink for a few long rounds, as they do after leader timeouts.
-		{name: "brief refusals", rate: 15000, maxP99: 9 * time.Second, configureModel: func(model *networkModel) {
+		{name: "brief refusals", rate: 15000, maxP99: 5500 * millisecond, configureModel: func(model *networkModel) {
 			model.roundTime = 380 * time.Millisecond
 			for delay, capacity := range map[time.Duration]int{0: 32, 2 * time.Second: model.poolCapacity} {
 				time.AfterFunc(modelFaultTime+delay, func() {
@@ -222,7 +222,10 @@ func listLatencyScenarios() []latencyScenario {
 				})
 			}
 		}},
-		{name: "overload", rate: 4000, configureModel: limitCapacity, maxCopiesPerTransfer: 1.5},
+		// The blocks carry 3,000 transfers/s, so one FIFO queue has a p99 of 3.4 s.
+		{name: "overload", rate: 4000, configureModel: limitCapacity, maxP99: 4 * time.Second, maxCopiesPerTransfer: 1.2},
+		{name: "overload with the hostile mix", rate: 4000, configureModel: limitCapacity, configureNode: configureHostileMix,
+			maxP90: 4500 * millisecond, maxP99: 10 * time.Second},
 	}
 }
 

@@ -40,6 +40,7 @@ type node struct {
 	index      int
 	getService func() bulrushv1connect.BulrushServiceClient
 	entryRecord
+	nodeWindow
 	// expiryCalls holds one element per open GetExpiryProofs call of the submitter.
 	expiryCalls chan struct{}
 
@@ -128,7 +129,7 @@ func newNodeSet(urls []string, httpClient connect.HTTPClient) (*nodeSet, error) 
 		if slices.ContainsFunc(set.nodes, func(other *node) bool { return other.url == name }) {
 			continue
 		}
-		set.nodes = append(set.nodes, &node{url: name, index: index, expiryCalls: make(chan struct{}, maxExpiryCallCount), getService: sync.OnceValue(func() bulrushv1connect.BulrushServiceClient {
+		set.nodes = append(set.nodes, &node{url: name, index: index, nodeWindow: nodeWindow{size: initialWindow}, expiryCalls: make(chan struct{}, maxExpiryCallCount), getService: sync.OnceValue(func() bulrushv1connect.BulrushServiceClient {
 			return bulrushv1connect.NewBulrushServiceClient(httpClient, baseURL, connect.WithCodec(convert.ResponseCodec{}),
 				connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		})})

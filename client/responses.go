@@ -64,8 +64,6 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 		failed.reason, failed.err = ReasonInvalidProof, fmt.Errorf("%w response: only a client reports the reason %s", ErrInvalid, failed.reason)
 	case ReasonNoQuorum, ReasonCatchingUp, ReasonHalted:
 		target.pauseRequests(maxRetryAfter)
-	case ReasonOverloaded:
-		s.recordOverload(target)
 	}
 	s.handleFailure(responded, failed)
 }
@@ -89,6 +87,9 @@ func (s *submitter) findDefect(checked *submission) Reason {
 func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	current, target := ended.submission, ended.target
 	s.closeAttempt(ended)
+	if failed.lacksCapacity() {
+		s.recordOverload(target, failed.retryAfter)
+	}
 	if target.isAvoided(time.Now()) {
 		target.recordFailure()
 	}
@@ -111,6 +112,8 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 		s.finishSubmission(current, buildResult(StatusUnknown, ReasonPruned, nil))
 	case isLimitReached && (!current.mayBeAccepted || (failed.status == StatusUnknown && failed.reason == ReasonInvalidProof)):
 		s.finishSubmission(current, buildResult(failed.status, failed.reason, target))
+	case failed.lacksCapacity() && target == current.entry && target.attemptCount > 0 && current.maxRefusals == 0:
+		s.markWaiting(current) // The results of the transfers that the node holds will make space.
 	case failed.lacksCapacity() && len(current.attempts) > 0:
 		// Another node holds the transfer. If that one stays silent, a hedge follows.
 	case target == current.entry, len(current.attempts) == 0 && !current.isWaiting:
@@ -129,5 +132,6 @@ func (s *submitter) finishAttempt(deciding *attempt, result Result) {
 	if len(deciding.submission.prunedNodes) > 0 {
 		s.archive = deciding.target
 	}
+	deciding.target.recordResult()
 	s.finishSubmission(deciding.submission, result)
 }

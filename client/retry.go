@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/heap"
 	"math/rand/v2"
 	"time"
 )
@@ -16,9 +17,8 @@ const (
 	// The network is overloaded while overloadedFraction of about the last overloadSampleCount responses say so.
 	overloadedFraction  = 0.25
 	overloadSampleCount = 1024
-	// Below recoveredFraction, a final result opens its route's window to at least recoveredWindow.
-	recoveredFraction = 0.005
-	recoveredWindow   = 256
+	// It also counts as overloaded for blockedDuration after no node had space for the backlog.
+	blockedDuration = 500 * time.Millisecond
 )
 
 // retryState is a route's pending retry, for which all of its unsent submissions wait. The zero value means that there is none.
@@ -33,29 +33,24 @@ type retryState struct {
 func (r *retryState) isPending() bool          { return !r.dueAt.IsZero() }
 func (r *retryState) isDue(now time.Time) bool { return r.isPending() && !now.Before(r.dueAt) }
 
-func (s *submitter) isOverloaded() bool { return s.overloadLevel > overloadedFraction }
+func (s *submitter) isOverloaded(now time.Time) bool {
+	return s.overloadLevel > overloadedFraction || now.Sub(s.blockedAt) < blockedDuration
+}
 
 // recordOverload counts a refusal for lack of capacity, against the network and against the node.
-func (s *submitter) recordOverload(target *node) {
+func (s *submitter) recordOverload(target *node, retryAfter time.Duration) {
 	s.overloadLevel += (1 - s.overloadLevel) / overloadSampleCount
-	target.refusedAt = time.Now()
+	target.recordRefusal(time.Now(), max(s.retryDelay, min(retryAfter, maxRetryAfter)))
 	target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
 }
 
-// recordSuccess opens the route's window and the retry budget after a final or expired result.
+// recordSuccess opens the retry budget after a final or expired result.
 func (s *submitter) recordSuccess(finished *submission, now time.Time) {
 	s.overloadLevel -= s.overloadLevel / overloadSampleCount
 	current := finished.route
 	current.failureCount, current.failedNodes = 0, nil
 	if current.retry.lacksCapacity {
-		current.retry = retryState{}
-	}
-	if len(current.waiting) > 0 {
-		// After the refusals have ended, slow growth would throttle a busy sender for a dozen latencies.
-		if s.overloadLevel < recoveredFraction {
-			current.window, current.windowGrowth = max(current.window, recoveredWindow), fastWindowGrowth
-		}
-		current.window = min(current.window+current.windowGrowth, maxWindow)
+		s.endRetry(current)
 	}
 	if finished.refusalCount > 0 {
 		s.retryBudget.addTokens(now, retriesPerResentResult)
@@ -67,27 +62,17 @@ func (s *submitter) recordSuccess(finished *submission, now time.Time) {
 // scheduleRetry is called when the latest copy of a submission has ended without a result.
 func (s *submitter) scheduleRetry(retried *submission, cause failure) {
 	now, current := time.Now(), retried.route
-	current.markWaiting(retried)
+	s.markWaiting(retried)
 	if !cause.lacksCapacity() {
 		current.addFailedNode(retried.entry)
 	}
 	if current.retry.isPending() {
 		return
 	}
-	// A full node that holds older transfers of the route is worth waiting for.
-	isEntryWorking := cause.lacksCapacity() && !current.submissions[0].isWaiting && !retried.entry.isAvoided(now)
 	immediateCount := min(immediateRetryCount, len(s.client.nodes.nodes)-1)
 	// Each node that has pruned the result earns an immediate retry, because only one node may be an archive.
-	isImmediate := current.failureCount < immediateCount+len(retried.prunedNodes) && !isEntryWorking
+	isImmediate := current.failureCount < immediateCount+len(retried.prunedNodes)
 	current.retry = retryState{dueAt: now, isFree: isImmediate && !cause.lacksCapacity(), lacksCapacity: cause.lacksCapacity()}
-	if cause.lacksCapacity() {
-		isImmediate = isImmediate && s.retryBudget.hasSurplus(now) && !s.isOverloaded()
-		// A submission with a refusal limit must reach the nodes, or it would end only at its timeout.
-		if retried.maxRefusals == 0 {
-			current.window = max(minWindow, min(current.window, float64(current.inFlightCount))*2/3)
-			current.windowGrowth = slowWindowGrowth
-		}
-	}
 	if !isImmediate {
 		backoff := s.retryDelay << min(max(current.failureCount-immediateCount, 0), maxBackoffShift)
 		delay := max(backoff, min(cause.retryAfter, maxRetryAfter))
@@ -114,12 +99,12 @@ func (s *submitter) retryQueuedRoutes() {
 	for len(s.retryRoutes) > 0 {
 		current := s.retryRoutes[0]
 		if len(current.submissions) > 0 && current.retry.isDue(now) {
-			tokens, previousCount := s.retryBudget.getTokens(now), s.stats.ResentCount
-			if tokens < 1 {
+			if s.retryBudget.getTokens(now) < 1 {
 				return
 			}
-			current.window = max(minWindow, min(current.window, float64(current.inFlightCount)+tokens))
+			previousCount := s.stats.ResentCount
 			s.retryRoute(current)
+			s.sendBacklog()
 			s.retryBudget.addTokens(now, -float64(s.stats.ResentCount-previousCount))
 		}
 		current.isRetryQueued, s.retryRoutes[0], s.retryRoutes = false, nil, s.retryRoutes[1:]
@@ -130,11 +115,14 @@ func (s *submitter) retryQueuedRoutes() {
 }
 
 func (s *submitter) retryRoute(current *route) {
-	now, first := time.Now(), current.submissions[0]
-	if first.isWaiting || !current.retry.lacksCapacity || current.entry.isAvoided(now) {
-		first.suspect = nil
-		s.changeEntry(current, now.Add(-s.hedging.delay/2))
+	current.submissions[0].suspect = nil
+	s.changeEntry(current, time.Now().Add(-s.hedging.delay/2))
+	s.endRetry(current)
+}
+
+func (s *submitter) endRetry(current *route) {
+	for _, postponed := range current.postponed {
+		heap.Push(&s.backlog, postponed)
 	}
-	current.retry = retryState{}
-	s.sendWaiting(current)
+	current.retry, current.postponed = retryState{}, nil
 }

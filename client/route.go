@@ -9,15 +9,7 @@ import (
 const (
 	// maxRecentNodes is the number of earlier entry nodes that a route does not return to.
 	maxRecentNodes = 8
-	// The limits of a route's window. maxWindow is below the number of open transfers that a node allows a stream.
-	minWindow     = 16
-	initialWindow = 4096
-	maxWindow     = 28000
-	// While the window limits a route, each final result raises it by fastWindowGrowth,
-	// or by slowWindowGrowth once a node has refused the route for lack of capacity.
-	fastWindowGrowth = 2
-	slowWindowGrowth = 0.5
-	// queueInterval is the time between two examinations of the routes that wait for a hedge or a retry.
+	// queueInterval is the time between two examinations of the backlog and of the routes that wait for a hedge or a retry.
 	queueInterval = 10 * time.Millisecond
 )
 
@@ -28,7 +20,7 @@ type routeKey struct {
 }
 
 // route holds the open submissions of one sender. They share one entry node, which reserves their fees,
-// one window and one timer. The oldest decides whether they are late.
+// while that has space, and one timer. The oldest decides whether they are late.
 type route struct {
 	key routeKey
 	// entry receives the next copies. The route has used it since enteredAt.
@@ -43,11 +35,8 @@ type route struct {
 	failedNodes []*node
 	// submissions are in the order of their start. The first is open and on this route; later ones may have left it.
 	submissions []*submission
-	// waiting holds the submissions that await a first send or a resend, and some that have left the route.
-	waiting submissionHeap
-	// inFlightCount counts the open submissions that do not wait. window limits it.
-	inFlightCount        int
-	window, windowGrowth float64
+	// postponed holds the submissions that have left the backlog to wait for retry.
+	postponed []*submission
 	// finalSequence is the highest sequence of a submission that has become final on this route.
 	finalSequence uint64
 	// progressAt is the time of the last final result, or zero.
@@ -62,34 +51,13 @@ type route struct {
 	isLate, isRetryQueued bool
 }
 
-// submissionHeap implements heap.Interface with the oldest submission first.
-type submissionHeap []*submission
-
-func (h submissionHeap) Len() int           { return len(h) }
-func (h submissionHeap) Less(i, j int) bool { return h[i].sequence < h[j].sequence }
-func (h submissionHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *submissionHeap) Push(pushed any)   { *h = append(*h, pushed.(*submission)) }
-
-func (h *submissionHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = slices.Delete(*h, len(*h)-1, len(*h))
-	return last
-}
-
 func (s *submitter) createRoute(key routeKey, entry *node) *route {
-	s.routes[key] = &route{key: key, entry: entry, enteredAt: time.Now(), window: initialWindow,
-		windowGrowth: fastWindowGrowth}
+	s.routes[key] = &route{key: key, entry: entry, enteredAt: time.Now()}
 	return s.routes[key]
 }
 
-// addSubmission puts added on the route in its current state.
 func (r *route) addSubmission(added *submission) {
 	added.route, r.submissions = r, append(r.submissions, added)
-	if added.isWaiting {
-		heap.Push(&r.waiting, added)
-	} else {
-		r.inFlightCount++
-	}
 }
 
 func (r *route) addFailedNode(failed *node) {
@@ -98,16 +66,15 @@ func (r *route) addFailedNode(failed *node) {
 	}
 }
 
-func (r *route) markWaiting(failed *submission) {
-	if !failed.isWaiting {
-		failed.isWaiting = true
-		r.inFlightCount--
-		heap.Push(&r.waiting, failed)
+func (s *submitter) markWaiting(waiting *submission) {
+	if !waiting.isWaiting {
+		waiting.isWaiting = true
+		heap.Push(&s.backlog, waiting)
 	}
 }
 
 func (s *submitter) rankNodes(now time.Time) {
-	s.entries.rankNodes(now, s.hedging.median, len(s.routes), s.isOverloaded())
+	s.entries.rankNodes(now, s.hedging.median, len(s.routes), s.isOverloaded(now))
 }
 
 func (s *submitter) joinRoute(joining *submission) {
@@ -120,19 +87,9 @@ func (s *submitter) joinRoute(joining *submission) {
 		s.reviewEntry(current, now)
 	}
 	s.lastSequence++
-	joining.sequence, joining.isWaiting = s.lastSequence, true
+	joining.sequence = s.lastSequence
 	current.addSubmission(joining)
-	s.sendWaiting(current)
-	s.scheduleRoute(current)
-}
-
-// leaveRoute removes a submission from its route, which the caller must then pass to trimRoute.
-func (s *submitter) leaveRoute(leaving *submission) (former *route) {
-	former, leaving.route = leaving.route, nil
-	if !leaving.isWaiting {
-		former.inFlightCount--
-	}
-	return former
+	s.markWaiting(joining)
 }
 
 // trimRoute follows the departure of a submission from current.
@@ -141,12 +98,12 @@ func (s *submitter) trimRoute(current *route) {
 		current.submissions[0], current.submissions = nil, current.submissions[1:]
 	}
 	if len(current.submissions) == 0 {
-		current.timer.Stop()
-		current.waiting = nil
+		if current.timer != nil {
+			current.timer.Stop()
+		}
 		delete(s.routes, current.key)
 		return
 	}
-	s.sendWaiting(current)
 	s.scheduleRoute(current)
 }
 
@@ -156,12 +113,16 @@ func (s *submitter) isolateSubmission(isolated *submission) {
 	if isolated.route.key.isolated != nil {
 		return
 	}
-	shared := s.leaveRoute(isolated)
+	shared := isolated.route
 	own := s.createRoute(routeKey{isolated: isolated}, isolated.entry)
 	if shared.entry == isolated.entry {
 		s.changeEntry(shared, time.Time{})
 	}
 	own.addSubmission(isolated)
+	if index := slices.Index(shared.postponed, isolated); index >= 0 {
+		shared.postponed = slices.Delete(shared.postponed, index, index+1)
+		heap.Push(&s.backlog, isolated)
+	}
 	s.trimRoute(shared)
 	s.trimRoute(own)
 }
@@ -202,25 +163,6 @@ func (s *submitter) changeEntry(current *route, aliveAt time.Time) {
 	if prunedNodes := current.submissions[0].prunedNodes; len(prunedNodes) > 0 && s.archive != nil &&
 		!slices.Contains(current.failedNodes, s.archive) && !slices.Contains(prunedNodes, s.archive) {
 		current.entry = s.archive
-	}
-}
-
-// sendWaiting sends the oldest waiting submissions, as far as the window and a pending retry allow.
-func (s *submitter) sendWaiting(current *route) {
-	for len(current.waiting) > 0 {
-		next := current.waiting[0]
-		if next.route == current {
-			if float64(current.inFlightCount+1) > current.window || current.retry.isPending() {
-				return
-			}
-			if next.sendCount > 0 {
-				s.stats.ResentCount++
-			}
-			next.isWaiting = false
-			current.inFlightCount++
-			s.sendToEntry(next)
-		}
-		heap.Pop(&current.waiting)
 	}
 }
 
@@ -283,12 +225,20 @@ func (s *submitter) handleRouteTimer(current *route) {
 func (s *submitter) serveQueues() {
 	s.hedgeLateRoutes()
 	s.retryQueuedRoutes()
-	s.hasQueueTimer = len(s.lateRoutes)+len(s.retryRoutes) > 0
-	if s.hasQueueTimer {
-		time.AfterFunc(queueInterval, func() {
-			s.mutex.Lock()
-			defer s.unlockAndDeliverResults()
-			s.serveQueues()
-		})
+	if len(s.lateRoutes)+len(s.retryRoutes) > 0 {
+		s.armQueueTimer()
 	}
+}
+
+func (s *submitter) armQueueTimer() {
+	if s.hasQueueTimer {
+		return
+	}
+	s.hasQueueTimer = true
+	time.AfterFunc(queueInterval, func() {
+		s.mutex.Lock()
+		defer s.unlockAndDeliverResults()
+		s.hasQueueTimer = false
+		s.serveQueues()
+	})
 }

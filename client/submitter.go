@@ -89,6 +89,9 @@ type submitter struct {
 	mutex        sync.Mutex
 	routes       map[routeKey]*route
 	lastSequence uint64
+	// backlog holds the waiting submissions that no route has postponed, and some finished ones. No node had space for it at blockedAt.
+	backlog   submissionHeap
+	blockedAt time.Time
 	// archive is the last node that had a result which another node had pruned, or nil.
 	archive *node
 	// lateRoutes wait for a hedge and retryRoutes for the retry budget, oldest
@@ -134,8 +137,9 @@ func newSubmitter(client *Client, config Config) *submitter {
 	}
 }
 
-// unlockAndDeliverResults releases the mutex and then delivers the results that were decided under it.
+// unlockAndDeliverResults sends what the nodes have space for, releases the mutex and then delivers the results that were decided under it.
 func (s *submitter) unlockAndDeliverResults() {
+	s.sendBacklog()
 	completions := s.completions
 	s.completions = nil
 	s.mutex.Unlock()
@@ -174,6 +178,7 @@ func (s *submitter) startSubmission(started *submission) {
 	s.hedgeBudget.addTokens(time.Now(), hedgeRatio)
 	started.timeoutTimer = time.AfterFunc(getTimerDelay(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
 	s.joinRoute(started)
+	s.sendBacklog()
 }
 
 // sendCopy sends a copy unless target already has one.
@@ -227,7 +232,9 @@ func (s *submitter) finishSubmission(finished *submission, result Result) {
 	for len(finished.attempts) > 0 {
 		s.closeAttempt(finished.attempts[0])
 	}
-	s.trimRoute(s.leaveRoute(finished))
+	former := finished.route
+	finished.route = nil
+	s.trimRoute(former)
 	s.stats.InFlightCount--
 	result.ID, result.Transfer, result.SendCount = finished.id, finished.transfer, finished.sendCount
 	if !result.IsTerminal() {
