@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/payments/parallel"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
@@ -137,8 +139,24 @@ func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload
 	return &Payload{encoded: encoded, entries: entries}, nil
 }
 
-// identifyEntries sets the addresses and the id of each parsed entry.
+// identifyEntries sets the addresses and the id of each parsed entry, on all processors.
 func (l *Ledger) identifyEntries(entries []Entry, requireCheckpoint bool) error {
+	const minRangeSize = 512
+	var mutex sync.Mutex
+	var failure error
+	parallel.VisitRanges(len(entries), minRangeSize, func(first, end int) {
+		err := l.identifyRange(entries[first:end], requireCheckpoint)
+		mutex.Lock()
+		defer mutex.Unlock()
+		// A local failure must not be taken for the payload's fault.
+		if failure == nil || (err != nil && !errors.Is(err, chain.ErrInvalid)) {
+			failure = err
+		}
+	})
+	return failure
+}
+
+func (l *Ledger) identifyRange(entries []Entry, requireCheckpoint bool) error {
 	for batch := range slices.Chunk(entries, readBatchSize) {
 		err := l.readTable(func(table *accountTable) error { return table.resolveAddresses(batch, requireCheckpoint) })
 		if err != nil {

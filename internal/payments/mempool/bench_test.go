@@ -76,3 +76,30 @@ func BenchmarkRefusal(b *testing.B) {
 	}
 	reportPerTransfer(b)
 }
+
+// BenchmarkLargeBlock times one turn with 3 forwarders and two unexecuted blocks. Use -cpu to vary the processors.
+func BenchmarkLargeBlock(b *testing.B) {
+	const forwarderCount, batchSize, accountCount = 3, benchmarkBlockSize, 1_000_000
+	c, traffic := newCluster(b, pooltest.NewNetwork(b, 1+forwarderCount), accountCount), pooltest.NewTraffic(accountCount)
+	for range 50 {
+		c.appendBlock(pooltest.BuildPayload(b, c.ledger, traffic.GenerateTransfers(forwarderCount*batchSize)...))
+	}
+	var batches [64][]byte
+	for index := range batches {
+		batches[index] = encodeTransfers(traffic.GenerateTransfers(batchSize)...)
+	}
+	for turn := 0; b.Loop(); turn++ {
+		c.pools[0].inbox.expireBatches(c.ledger.GetLastCommit().Height)
+		for peer := 1; peer <= forwarderCount; peer++ {
+			c.forwardBatch(0, peer, batches[(turn*forwarderCount+peer)%len(batches)])
+			c.pools[0].PreparePayload(c.unexecuted)
+		}
+		payload, _ := c.pools[0].BuildPayload(c.unexecuted, int(c.network.Parameters.MaxPayloadBytes))
+		if count := len(payload.(*ledger.Payload).GetEntries()); count != forwarderCount*batchSize {
+			b.Fatalf("the payload has %d entries, expected %d", count, forwarderCount*batchSize)
+		}
+		payload.(*ledger.Payload).Release()
+	}
+	b.ReportAllocs()
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*forwarderCount*batchSize), "ns/transfer")
+}

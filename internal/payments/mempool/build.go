@@ -4,6 +4,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/parallel"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -12,6 +13,9 @@ import (
 
 // minPassSize is the number of candidates that a pass requests for a nearly full payload.
 const minPassSize = 128
+
+// minParallelCount is the fewest candidates that are worth a goroutine.
+const minParallelCount = 256
 
 // candidate is one transfer of one source.
 type candidate struct {
@@ -133,26 +137,36 @@ func (p *Pool) takeSources(local []*entry) (sources []*source) {
 	return sources
 }
 
+// identifyCandidates sets the id and the accounts of each candidate, on all processors, and returns the statuses of the ids.
+func (p *Pool) identifyCandidates(candidates []*candidate) []replay.Status {
+	transfers, ids, keys := make([]*transfer.Transfer, len(candidates)), make([]chain.Hash, len(candidates)), make([]transfer.Key, len(candidates))
+	statuses := make([]replay.Status, len(candidates))
+	parallel.VisitRanges(len(candidates), minParallelCount, func(first, end int) {
+		for index := first; index < end; index++ {
+			transfers[index] = &candidates[index].Transfer
+		}
+		transfer.ComputeIDs(ids[first:end], p.config.Network.ChainID, func(index int) *transfer.Transfer { return transfers[first+index] })
+		for index, accounts := range p.config.Ledger.FindAccounts(transfers[first:end]) {
+			offered := candidates[first+index]
+			offered.id, offered.accounts, keys[first+index] = ids[first+index], accounts, offered.GetKey(ids[first+index])
+		}
+		found, _ := p.config.Ledger.LookupKeys(keys[first:end])
+		copy(statuses[first:], found)
+	})
+	return statuses
+}
+
 // resolveCandidates sets the id, accounts, sender and original of each candidate, and the state of each new id.
 func (a *blockAssembly) resolveCandidates(candidates []*candidate) {
 	pool := a.pool
-	transfers, ids, keys := make([]*transfer.Transfer, len(candidates)), make([]chain.Hash, len(candidates)), make([]transfer.Key, len(candidates))
-	for index, offered := range candidates {
-		transfers[index] = &offered.Transfer
-	}
-	transfer.ComputeIDs(ids, pool.config.Network.ChainID, func(index int) *transfer.Transfer { return transfers[index] })
-	for index, offered := range candidates {
-		offered.id, keys[index] = ids[index], offered.GetKey(ids[index])
-	}
-	statuses, _ := pool.config.Ledger.LookupKeys(keys)
+	statuses := pool.identifyCandidates(candidates)
 	blockTime := pool.clock.predictTime(len(a.unexecuted))
 	var newIDs, newSenders prefixFilter
 	created := make([]senderFunds, 0, len(candidates))
-	for index, accounts := range pool.config.Ledger.FindAccounts(transfers) {
-		offered := candidates[index]
-		offered.accounts, offered.sender, offered.original = accounts, a.senders[offered.Sender], a.originals[offered.id]
+	for index, offered := range candidates {
+		offered.sender, offered.original = a.senders[offered.Sender], a.originals[offered.id]
 		if offered.sender == nil {
-			created = append(created, senderFunds{spendable: accounts.SenderSpendable, passIndex: a.passIndex})
+			created = append(created, senderFunds{spendable: offered.accounts.SenderSpendable, passIndex: a.passIndex})
 			offered.sender = &created[len(created)-1]
 			a.senders[offered.Sender] = offered.sender
 			newSenders.addKey(offered.Sender[:])
