@@ -23,8 +23,8 @@ func (p *Pool) PreparePayload(unexecuted []application.Payload) {
 			prepared.preparedPartCount, prepared.wasPrepared = len(prepared.parts), true
 		}
 	}
-	// An equal share of the block is not known yet, so each source earns its read limit.
-	reader := newSourceReader(sources, minReadLimit*len(sources))
+	// The number of sources is not known yet, so each starts with the share that it has if all validators forward.
+	reader := newSourceReader(sources, max(minReadLimit, blockCapacity/len(p.inbox.forwarders))*len(sources))
 	assembly := p.assemblePayload(&reader, unexecuted, p.inbox.unpreparedCount, p.congestion.payloadLimit)
 	assembly.builder.Build().Release()
 	p.inbox.unpreparedCount = 0
