@@ -41,24 +41,29 @@ func newRelayBudgets(network *chain.Network) []tokenbucket.Bucket {
 	return budgets
 }
 
-// broadcastProposal sends a proposal to every validator: directly if that is cheap, else through relays.
 func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	defer r.endStage(StageBroadcast, r.beginStage())
-	encoded := wire.Encode(r.era, proposal)
+	encoded := wire.Encode(r.era, r.citeOwnParts(proposal))
 	r.payloads.drain.recordBroadcast(r.now, len(encoded))
+	failureRate := usualFailureRate
+	if !r.hasQuorumMargin() {
+		failureRate = bareQuorumFailureRate
+	}
 	nextLeader, hasNextLeader := r.core.FindLeader()
+	r.broadcastMessage(r.buildBroadcastKey(r.self, proposal), encoded, failureRate, nextLeader, hasNextLeader, r.core.IsRelayCandidate)
+}
+
+// broadcastMessage sends encoded to every validator: directly if that is cheap, else through relays, which may miss failureRate of them.
+func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, failureRate float64,
+	nextLeader chain.ValidatorIndex, hasNextLeader bool, isRelayCandidate func(chain.ValidatorIndex) bool) {
 	var peers, relays []chain.ValidatorIndex
 	for index := range r.validators.Len() {
 		if peer := chain.ValidatorIndex(index); peer != r.self && r.isSubscribed(peer) {
 			peers = append(peers, peer)
-			if r.core.IsRelayCandidate(peer) && (peer != nextLeader || !hasNextLeader) {
+			if isRelayCandidate(peer) && (peer != nextLeader || !hasNextLeader) {
 				relays = append(relays, peer)
 			}
 		}
-	}
-	failureRate := usualFailureRate
-	if !r.hasQuorumMargin() {
-		failureRate = bareQuorumFailureRate
 	}
 	relays = r.relayScores.RemoveWorst(relays)
 	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), r.config.UplinkBytesPerSecond, failureRate)
@@ -75,11 +80,10 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
 	relays = relays[:shape.CountRelays()]
 	groups := r.distances.topology.AssignReceivers(r.self, relays, shape, r.random)
-	key := r.buildBroadcastKey(r.self, proposal)
 	shards, err := broadcast.Encode(r.config.Network, r.signing.GetIdentitySigner(), key, encoded,
 		shape.DataShards, shape.TotalShards, relays, wire.KindShard, groups...)
 	if err != nil {
-		r.recordFailure(fmt.Errorf("encode the proposal of round %d: %w", key.Round, err))
+		r.recordFailure(fmt.Errorf("encode a broadcast of round %d: %w", key.Round, err))
 		return
 	}
 	for index, relay := range relays {
@@ -131,6 +135,8 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 		era, message := r.decodeMessage(transport.PeerID(key.Leader), result.Data)
 		if proposal, isProposal := message.(*wire.Proposal); isProposal && era == key.Era {
 			r.handleProposal(key.Leader, proposal, result.Data)
+		} else if part, isPart := message.(*wire.Part); isPart && era == key.Era {
+			r.handlePart(key.Leader, part)
 		}
 	}
 }
@@ -191,10 +197,14 @@ func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Pro
 		r.holdProposal(leader, proposal, encoded)
 		return
 	}
-	if block := proposal.GetUnit().Block; block != nil {
-		r.offerPayload(payloadOffer{leader, r.lastProposalKey.Round, block.ID, proposal.Payload})
-	}
+	r.offerProposedPayload(leader, proposal)
 	r.inbox = append(r.inbox, inboundMessage{leader, proposal})
+}
+
+func (r *Replica) offerProposedPayload(leader chain.ValidatorIndex, proposal *wire.Proposal) {
+	if block := proposal.GetUnit().Block; block != nil {
+		r.offerPayload(payloadOffer{leader, proposal.GetLeaderRound(), block.ID, proposal.PartHashes, proposal.Payload})
+	}
 }
 
 // IsLeading reports whether the other validators are about to send their confirmations to this node, or wait for its proposal.

@@ -98,6 +98,9 @@ func (r *Replica) deliverEarlyProposals() {
 			bundleBytes += len(early.encoded) - len(early.payload)
 			r.payloads.earlyProposals[index].isDelivered = true
 			_, message := r.decodeMessage(transport.PeerID(early.leader), early.encoded)
+			if proposal, isProposal := message.(*wire.Proposal); isProposal && len(proposal.PartHashes) != 0 {
+				r.offerProposedPayload(early.leader, proposal)
+			}
 			r.inbox = append(r.inbox, inboundMessage{early.leader, message})
 		}
 	}

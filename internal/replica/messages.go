@@ -138,6 +138,8 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 		}
 	case *wire.Proposal:
 		r.handleProposal(peer, message, encoded)
+	case *wire.Part:
+		r.handlePart(peer, message)
 	case *wire.UnitResponse:
 		for _, attached := range message.Payloads {
 			r.offerPayload(payloadOffer{leader: peer, blockID: attached.BlockID, encoded: attached.Payload})

@@ -23,22 +23,35 @@ func (r *Replica) requestPayload(block *dag.Block, entry *payloadEntry) {
 func (r *Replica) requestPayloads() {
 	payloads := r.peers.Payloads
 	payloads.RemoveRequests(func(id chain.Hash) bool {
+		if r.isRunning && slices.Contains(r.payloads.missingParts, id) {
+			return false
+		}
 		entry := r.payloads.entries[id]
 		return !r.isRunning || entry == nil || entry.encoded != nil || !slices.Contains(r.payloads.missing, id)
 	})
 	due, deadline := payloads.TakeDueRequests(r.now, func(id chain.Hash, peer transport.PeerID) requester.Rank {
+		if slices.Contains(r.payloads.missingParts, id) {
+			return r.core.RankPartHolder(chain.ValidatorIndex(peer))
+		}
 		return r.core.RankVoter(r.core.GetDAG().FindBlock(id), chain.ValidatorIndex(peer))
 	})
 	r.deadline = min(r.deadline, deadline)
 	for _, request := range due {
-		message := &wire.PayloadRequest{Height: r.payloads.entries[request.Key].height, BlockID: request.Key}
+		message := &wire.PayloadRequest{BlockID: request.Key}
+		if entry := r.payloads.entries[request.Key]; entry != nil {
+			message.Height = entry.height
+		}
 		r.sendMessage(chain.ValidatorIndex(request.Peer), r.era, message)
 	}
 }
 
 func (r *Replica) handlePayloadResponse(peer chain.ValidatorIndex, response *wire.PayloadResponse) {
 	payloads, entry := r.peers.Payloads, r.payloads.entries[response.BlockID]
-	if entry == nil || entry.header == nil || entry.encoded != nil || entry.isInvalid {
+	if entry == nil {
+		r.handlePartResponse(peer, response)
+		return
+	}
+	if entry.header == nil || entry.encoded != nil || entry.isInvalid {
 		return
 	}
 	outcome := requester.OutcomeEmpty
@@ -97,6 +110,9 @@ func (r *Replica) findPayload(blockID chain.Hash) []byte {
 		if recent.blockID == blockID {
 			return recent.encoded
 		}
+	}
+	if part := r.payloads.parts.findPart(blockID); part != nil {
+		return part.encoded
 	}
 	return r.payloads.unstored[blockID]
 }

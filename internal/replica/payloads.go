@@ -3,13 +3,11 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -33,6 +31,8 @@ type payloadEntry struct {
 	// encoded is set once the bytes are held, and payload once they are valid and logged.
 	encoded []byte
 	payload application.Payload
+	// citation is set while encoded is to be joined from parts.
+	citation *partCitation
 	// isLogged is set if encoded was validated before a restart.
 	isLogged, isInvalid bool
 	// requestAt is the earliest time of the first request.
@@ -46,7 +46,9 @@ type payloadOffer struct {
 	leader  chain.ValidatorIndex
 	round   chain.Round
 	blockID chain.Hash
-	encoded []byte
+	// encoded follows the parts with partHashes.
+	partHashes []chain.Hash
+	encoded    []byte
 }
 
 type recentPayload struct {
@@ -61,10 +63,13 @@ type payloadState struct {
 	entries        map[chain.Hash]*payloadEntry
 	offers         []payloadOffer
 	earlyProposals earlyProposals
+	parts          partStore
 	// recent descends by height.
 	recent []recentPayload
 	// missing lists the blocks whose payload the last tasks of the core have needed.
 	missing []chain.Hash
+	// missingParts lists the parts that those payloads lack.
+	missingParts []chain.Hash
 	// built is the payload of this node's proposal in builtRound, until it is logged.
 	built      application.Payload
 	builtRound chain.Round
@@ -96,7 +101,9 @@ func (r *Replica) releasePayloads(height chain.Height) {
 }
 
 // needsCheck reports whether the bytes are held but not validated yet.
-func (e *payloadEntry) needsCheck() bool { return e.encoded != nil && e.payload == nil }
+func (e *payloadEntry) needsCheck() bool {
+	return e.payload == nil && (e.encoded != nil || e.citation.isComplete())
+}
 
 // loadPayload validates and logs the payload of block on the replica's goroutine, if its bytes are
 // held. It returns true if the payload is ready.
@@ -128,7 +135,7 @@ func (r *Replica) acquirePayload(block *dag.Block) *payloadEntry {
 		r.storePayload(entry, built)
 		return entry
 	}
-	if entry.encoded == nil && !r.takeOffer(entry) {
+	if entry.encoded == nil && !r.takeOffer(entry) && !r.resolveParts(entry) {
 		prefetched, isQueued := r.catchUp.FindPayload(block.Header)
 		if !isQueued {
 			r.requestPayload(block, entry)
@@ -150,7 +157,9 @@ func (r *Replica) takeOffer(entry *payloadEntry) bool {
 		if offer.blockID != entry.header.ID {
 			return false
 		}
-		if entry.encoded == nil && entry.header.MatchesPayload(offer.encoded) {
+		if len(offer.partHashes) != 0 {
+			r.takeCitation(entry, offer)
+		} else if entry.encoded == nil && entry.header.MatchesPayload(offer.encoded) {
 			entry.encoded = offer.encoded
 		}
 		return true
@@ -169,7 +178,7 @@ func (r *Replica) isOfferAwaited(offer payloadOffer) bool {
 }
 
 func (r *Replica) offerPayload(added payloadOffer) {
-	if len(added.encoded) == 0 {
+	if len(added.encoded)+len(added.partHashes) == 0 {
 		return
 	}
 	oldest, ownCount := 0, 0
@@ -201,6 +210,10 @@ type payloadCheck struct {
 
 // checkPayload changes nothing in the replica, so a job may call it.
 func (r *Replica) checkPayload(entry *payloadEntry) payloadCheck {
+	if entry.encoded == nil {
+		payload, err := entry.citation.joinPayload(r.config.Application, entry.header)
+		return payloadCheck{entry, payload, err}
+	}
 	check := r.config.Application.ValidatePayload
 	if entry.isLogged {
 		check = r.config.Application.DecodePayload
@@ -214,11 +227,12 @@ func (r *Replica) checkPayload(entry *payloadEntry) payloadCheck {
 func (r *Replica) completeCheck(check payloadCheck) {
 	entry, err := check.entry, check.err
 	switch {
+	case entry.citation != nil && r.completeJoin(entry, err):
 	case err == nil && entry.isLogged:
 		entry.payload = check.payload
 	case err == nil:
 		r.storePayload(entry, check.payload)
-	case !entry.isLogged && (errors.Is(err, chain.ErrInvalid) || errors.Is(err, codec.ErrMalformed)):
+	case !entry.isLogged && isPayloadFault(err):
 		entry.encoded, entry.isInvalid = nil, true
 		r.penalizePeer(transport.PeerID(entry.header.Proposer), fmt.Errorf("payload of block %d: %w", entry.height, err))
 	default:

@@ -130,6 +130,7 @@ type Replica struct {
 	follower            observerState
 	forwards            forwardState
 	topUps              topUpState
+	streaming           streamingState
 	bans                followerEvidenceState
 	subscription        subscriptionState
 	distances           topologyState
@@ -251,6 +252,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 			r.followStream()
 		} else {
 			r.sendTopUp()
+			r.advanceStreaming()
 			r.relayPendingEntries()
 			r.advanceSubscription()
 		}
@@ -357,6 +359,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 	for range output.LeaderTimeoutCount {
 		r.config.Application.NoteLeaderTimeout()
 	}
+	r.enterStreamingRound()
 	hasForwarded := false
 	for _, forward := range output.Forwards {
 		hasForwarded = r.forwardEntries(forward) || hasForwarded

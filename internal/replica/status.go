@@ -82,6 +82,9 @@ type Counters struct {
 	AggregatedMessages uint64
 	// ProposalsHeld counts the proposals that arrived over a round early.
 	ProposalsHeld uint64
+	// PartsSent counts the parts that this node has broadcast, PartsJoined those that it has
+	// used for the blocks of other leaders, and PartsFetched those of the latter that it had to request.
+	PartsSent, PartsJoined, PartsFetched uint64
 	// EventsDeferred counts the messages and connections that waited for a job.
 	EventsDeferred                                                      uint64
 	Eras, CatchUps, PayloadsFetched, ShardsRelayed, Penalties, LogSyncs uint64

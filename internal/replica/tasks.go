@@ -33,7 +33,7 @@ func (h host) IsConnected(validator chain.ValidatorIndex) bool { return h.isConn
 func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 	var unchecked []*payloadEntry
 	hasProgress := false
-	r.payloads.missing = r.payloads.missing[:0]
+	r.payloads.missing, r.payloads.missingParts = r.payloads.missing[:0], r.payloads.missingParts[:0]
 	for _, block := range tasks.Payloads {
 		if entry := r.acquirePayload(block); entry.needsCheck() {
 			unchecked = append(unchecked, entry)
@@ -60,7 +60,7 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 	case len(tasks.SpeculativeBlocks) != 0 && mayExecute && r.hasReached(r.jobs.speculateAt):
 		r.startSpeculation(tasks.SpeculativeBlocks)
 	default:
-		return false
+		return !tasks.IsBlocking && len(tasks.SpeculativeBlocks) == 0 && r.startPartCheck()
 	}
 	return true
 }
@@ -175,7 +175,7 @@ func (r *Replica) listEffectivePayloads(head *dag.Block) []application.Payload {
 
 func (r *Replica) preparePayload() {
 	defer r.endStage(StagePreparePayload, r.beginStage())
-	r.config.Application.PreparePayload(r.listEffectivePayloads(r.core.GetHead()))
+	r.config.Application.PreparePayload(r.listPendingPayloads(r.core.GetHead(), 0))
 }
 
 func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
@@ -188,18 +188,28 @@ func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
 		r.payloads.built, r.payloads.builtRound = payload, request.Round
 		return nil
 	}
-	payload, invalidForwarders := r.config.Application.BuildPayload(r.listEffectivePayloads(request.Parent), maxBytes)
+	r.payloads.built, r.payloads.builtRound = r.buildWithParts(request, maxBytes), request.Round
+	return r.payloads.built.GetBytes()
+}
+
+// buildFromPool empties the pool's inbox into a payload that follows pending.
+func (r *Replica) buildFromPool(pending []application.Payload, maxBytes int) application.Payload {
+	payload, invalidForwarders := r.config.Application.BuildPayload(pending, maxBytes)
 	for _, peer := range invalidForwarders {
 		r.penalizePeer(peer, fmt.Errorf("%w: forwarded entry with a bad signature", chain.ErrInvalid))
 	}
-	r.payloads.built, r.payloads.builtRound = payload, request.Round
-	return payload.GetBytes()
+	return payload
 }
 
 func (r *Replica) forwardEntries(forward consensus.Forward) (hasSent bool) {
 	defer r.endStage(StageForward, r.beginStage())
-	r.scheduleTopUps(forward)
-	entries := r.config.Application.CollectForward(r.listEffectivePayloads(forward.Head))
+	if r.hasForwardedEarly(forward) {
+		return false
+	}
+	entries := r.collectForward(forward.Head, forward.Round)
+	if r.streaming.leadRounds == 0 {
+		r.scheduleTopUps(forward)
+	}
 	if entries == nil {
 		return false
 	}

@@ -22,8 +22,10 @@ func (m *Units) readBody(reader *codec.Reader, network *chain.Network, era chain
 
 // Proposal carries a leader's bundle, whose last item is the proposal, and the payload of its block.
 type Proposal struct {
-	Batch   Batch
-	Payload []byte
+	Batch Batch
+	// PartHashes names the parts that precede Payload in the block's payload.
+	PartHashes []chain.Hash
+	Payload    []byte
 }
 
 // GetLeaderRound returns the round that the sender leads. A bundle that ends in a witness comes from a leader of the next round.
@@ -42,7 +44,7 @@ func (*Proposal) GetKind() Kind { return KindProposal }
 func (m *Proposal) GetUnit() *dag.Candidate { return m.Batch[len(m.Batch)-1].Unit }
 
 func (m *Proposal) appendBody(buffer []byte) []byte {
-	return codec.AppendPrefixed(m.Batch.Append(buffer), m.Payload)
+	return codec.AppendPrefixed(appendPartHashes(m.Batch.Append(buffer), m.PartHashes), m.Payload)
 }
 
 func (m *Proposal) readBody(reader *codec.Reader, network *chain.Network, era chain.Era) {
@@ -50,7 +52,7 @@ func (m *Proposal) readBody(reader *codec.Reader, network *chain.Network, era ch
 	if len(m.Batch) == 0 || m.GetUnit() == nil || m.GetUnit().Header.Body.Phase == chain.PhaseConfirmation {
 		reader.Failf("bundle does not end in a proposal or a witness")
 	}
-	m.Payload = reader.ReadPrefixed(int(network.Parameters.MaxPayloadBytes))
+	m.PartHashes, m.Payload = readCitedPayload(reader, int(network.Parameters.MaxPayloadBytes))
 }
 
 // WindowRequest requests a signature on a window certificate for the sender's own unit.

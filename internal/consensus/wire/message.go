@@ -35,11 +35,12 @@ const (
 	KindRefusal
 	KindTipConflict
 	KindLeaseRequest
+	KindPart
 )
 
 // IsBoundToEra reports whether messages of kind are for the consensus core of the era in their envelope.
 func IsBoundToEra(kind Kind) bool {
-	return kind <= KindEndorsement || kind == KindEvidenceRequest || kind == KindEvidenceResponse || kind == KindTipConflict
+	return kind <= KindEndorsement || kind == KindEvidenceRequest || kind == KindEvidenceResponse || kind == KindTipConflict || kind == KindPart
 }
 
 // Message is the body of one message.
@@ -82,6 +83,8 @@ func newMessage(kind Kind) Message {
 		return new(Units)
 	case KindProposal:
 		return new(Proposal)
+	case KindPart:
+		return new(Part)
 	case KindUnitRequest:
 		return new(UnitRequest)
 	case KindUnitResponse:

@@ -55,7 +55,8 @@ func buildSignedTips(signer chain.ValidatorIndex, ids ...byte) wire.SignedTips {
 
 var samples = map[string]wire.Message{
 	"units":    &wire.Units{Batch: buildBundle()[2:3]},
-	"proposal": &wire.Proposal{Batch: buildBundle(), Payload: []byte("payload")},
+	"proposal": &wire.Proposal{Batch: buildBundle(), PartHashes: []chain.Hash{sampleHash}, Payload: []byte("payload")},
+	"part":     &wire.Part{Round: 9, Payload: []byte("payload")},
 	"unit-request": &wire.UnitRequest{
 		Have: []dag.Entry{dag.Faulty, 3, 0, 0}, OwnUnitCount: 2, SlotLimit: 9, NeedsHeads: true, Salt: 7,
 		HeadIDs: []wire.ShortID{wire.ComputeShortID(7, &sampleHash)}, KnownIDs: []wire.ShortID{2},
@@ -121,6 +122,7 @@ func TestDecodeRejectsInvalidShapes(t *testing.T) {
 		"proposal ending in evidence":    &wire.Proposal{Batch: buildBundle()[:1]},
 		"confirmation as the last item":  &wire.Proposal{Batch: endsInConfirmation},
 		"payload above the limit":        &wire.PayloadResponse{Payload: make([]byte, chaintest.Network.Parameters.MaxPayloadBytes+1)},
+		"too many parts":                 &wire.Proposal{Batch: buildBundle(), PartHashes: make([]chain.Hash, wire.MaxPartCount+1)},
 		"too many items":                 &wire.Units{Batch: slices.Repeat(buildBundle()[2:3], wire.MaxBatchItems+1)},
 		"head id missing":                &wire.UnitRequest{Have: []dag.Entry{1, 0, 0, 0}},
 		"too many entries":               &wire.UnitRequest{Have: make([]dag.Entry, 5)},

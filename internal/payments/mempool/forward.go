@@ -8,6 +8,7 @@ import (
 // CollectForward implements application.Pool.
 func (p *Pool) CollectForward(unexecuted []application.Payload) []byte {
 	entries, omittedCount := p.collectEntries(unexecuted, true)
+	p.holds.lastBatch = entries
 	if len(entries) == 0 {
 		return nil
 	}
@@ -45,7 +46,9 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 		}
 	})
 	blockTime := p.clock.predictTime(len(unexecuted))
-	covered, overdrafts := p.listWaiting(func(queued *entry) bool { return !queued.isInBlock && !queued.IsExpired(blockTime) })
+	covered, overdrafts := p.listWaiting(func(queued *entry) bool {
+		return !queued.isInBlock && !p.holds.isHeld(queued) && !queued.IsExpired(blockTime)
+	})
 	limit := p.congestion.payloadLimit / typicalEntryBytes
 	if isForwarded {
 		limit = p.congestion.getBatchLimit(len(covered))

@@ -25,6 +25,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
 // shareFactor is how many times the free part of a resource one sender or
@@ -84,6 +85,7 @@ type Pool struct {
 	stats          Stats
 	// topUpLimit is the number of transfers that the last batch and its top-ups leave of the forward limit.
 	topUpLimit int
+	holds      holdState
 	// Only the loop writes these and executedHeight, so the loop reads them without the lock.
 	congestion congestion
 	clock      blockClock
@@ -99,6 +101,8 @@ type entry struct {
 	connectionID uint64
 	// height is the pool's executedHeight at admission.
 	height chain.Height
+	// heldTurn is the turn whose leader is expected to propose the entry, or 0.
+	heldTurn application.Turn
 	// isOverdraft is set if the sender's earlier entries leave the fee, but not the amount.
 	isOverdraft bool
 	// isOrdered is set within RemoveExecuted, and isInBlock within collectEntries.

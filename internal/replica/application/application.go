@@ -43,6 +43,10 @@ type Executor interface {
 	// DecodePayload is PrecheckPayload for a payload of any era that is final, or that this node
 	// accepted before it restarted.
 	DecodePayload(encoded []byte) (Payload, error)
+	// JoinPayloads returns a payload with the entries of parts, in order, and keeps what is known of their
+	// signatures. Its size differs from their sum by at most MaxJoinOverhead for each part. The result is the one that
+	// PrecheckPayload gives for its bytes, and an error wraps chain.ErrInvalid. Any goroutine may call it.
+	JoinPayloads(parts ...Payload) (Payload, error)
 	// Execute applies the block at the height after GetLastCommit. It returns the
 	// commit and the encoded outcomes, which the block store keeps beside the
 	// payload. An error is fatal.
@@ -117,6 +121,12 @@ type PoolFullError struct {
 
 func (*PoolFullError) Error() string { return "the pool has no capacity for some forwarded entries" }
 
+// MaxJoinOverhead bounds the bytes by which Executor.JoinPayloads changes the size of one part.
+const MaxJoinOverhead = 32
+
+// Turn names one round of one era. Later rounds have higher values, and none has 0.
+type Turn uint64
+
 // MaxTopUpCount limits the top-ups of one batch.
 const MaxTopUpCount = 2
 
@@ -127,6 +137,10 @@ type Pool interface {
 	// that unexecuted does not contain, encoded for the next leader, or nil. It is
 	// called about once per round, so entries that a leader omitted are sent again.
 	CollectForward(unexecuted []Payload) []byte
+	// HoldForwarded keeps the entries of the last CollectForward out of batches and payloads until turn is released.
+	HoldForwarded(turn Turn)
+	// ReleaseTurns ends the holds of the turns up to last.
+	ReleaseTurns(last Turn)
 	// CollectTopUp returns entries that are new since the last batch or top-up, within the limits of that batch.
 	// It returns nil if they are too few for a message.
 	CollectTopUp() []byte

@@ -7,7 +7,7 @@
 // A shard message has this layout:
 //
 //	header, the same in every shard:
-//	  kind (1) version (1) era (8) round (4) witness flag and leader (2) data length (4)
+//	  kind (1) version (1) era (8) round (4) flags and leader (2) data length (4)
 //	  data shard count (1) shard count n (1) group count g (1)
 //	  relays, by group and then by shard index (2gn)
 //	  only in version 3: the group of each receiver, by shard index and then by validator
@@ -39,8 +39,8 @@ const (
 	// work and memory that a leader can demand from a decoder.
 	MaxCodedBytes = 4 * transport.MaxMessageSize
 
-	// witnessFlag is the bit of the leader field that encodes Key.IsWitness.
-	witnessFlag = 1 << 15
+	// These bits of the leader field encode Key.IsWitness and Key.IsPart.
+	witnessFlag, partFlag = 1 << 15, 1 << 14
 
 	// A header of assignedFormatVersion has the receivers' groups, and one of formatVersion has none.
 	formatVersion         = 2
@@ -63,6 +63,8 @@ type Key struct {
 	Leader chain.ValidatorIndex
 	// IsWitness marks the bundle that a leader may broadcast before its proposal, which ends in its witness.
 	IsWitness bool
+	// IsPart marks the part of its payload that a leader may broadcast before its turn.
+	IsPart bool
 }
 
 // Shard is a parsed but unverified shard message.
@@ -172,7 +174,10 @@ func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 		reader.Failf("version %d, expected %d or %d", version, formatVersion, assignedFormatVersion)
 	}
 	era, round, leader := chain.Era(reader.ReadUint64()), chain.Round(reader.ReadUint32()), reader.ReadUint16()
-	shard := &Shard{Key: Key{era, round, chain.ValidatorIndex(leader &^ witnessFlag), leader&witnessFlag != 0}}
+	shard := &Shard{Key: Key{era, round, chain.ValidatorIndex(leader &^ (witnessFlag | partFlag)), leader&witnessFlag != 0, leader&partFlag != 0}}
+	if shard.Key.IsWitness && shard.Key.IsPart {
+		reader.Failf("both the witness flag and the part flag are set")
+	}
 	shard.DataLength = int(reader.ReadUint32())
 	shard.DataShards = int(reader.ReadUint8())
 	shard.TotalShards = int(reader.ReadUint8())
@@ -249,6 +254,9 @@ func appendHeader(buffer []byte, kind byte, key Key, dataLength, dataShards, tot
 	leader := uint16(key.Leader)
 	if key.IsWitness {
 		leader |= witnessFlag
+	}
+	if key.IsPart {
+		leader |= partFlag
 	}
 	buffer = binary.BigEndian.AppendUint16(buffer, leader)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(dataLength))

@@ -169,12 +169,12 @@ type chargedApplication struct {
 }
 
 func (a chargedApplication) ValidatePayload(encoded []byte) (application.Payload, error) {
-	a.node.chargeCPU(scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, len(encoded)))
+	a.node.chargeCPU(scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, len(encoded)) * (precheckPercent + signaturePercent) / 100)
 	return a.Application.ValidatePayload(encoded)
 }
 
-// precheckPercent is the part of Costs.PayloadKiB that precedes the vote if signatures are checked after it.
-const precheckPercent = 30
+// These are the shares of Costs.PayloadKiB for decoding and for signatures. The rest is execution.
+const precheckPercent, signaturePercent = 30, 45
 
 func (a chargedApplication) PrecheckPayload(encoded []byte) (application.Payload, error) {
 	a.node.chargeCPU(scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, len(encoded)) * precheckPercent / 100)
@@ -182,10 +182,11 @@ func (a chargedApplication) PrecheckPayload(encoded []byte) (application.Payload
 }
 
 // chargeSpeculation charges the rest of the cost of a received block.
-func (a chargedApplication) chargeSpeculation(block *chain.Block) {
+func (a chargedApplication) chargeSpeculation(block *chain.Block, payload application.Payload) {
 	if block.Rules >= chain.RulesVersion1 && transport.PeerID(block.Proposer) != a.node.key && !a.IsSpeculated(block.ID) {
 		cost := scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, int(block.PayloadSize))
-		a.node.chargeCPU(cost * (100 - precheckPercent) / 100)
+		verifiedCost := scaleByKiB(a.node.run.scenario.Costs.PayloadKiB, payload.(*testkit.Payload).VerifiedBytes)
+		a.node.chargeCPU((cost*(100-precheckPercent) - verifiedCost*signaturePercent) / 100)
 	}
 }
 

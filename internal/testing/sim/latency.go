@@ -12,7 +12,9 @@ import (
 const (
 	// transferBytes is the size of a transfer in a payload.
 	transferBytes = 80
-	// probeInterval is the time between two measured entries. Each is as large as the transfers of that time.
+	// maxEntryBytes limits the transfers that one entry stands for.
+	maxEntryBytes = 15 * transferBytes
+	// probeInterval is the time between two measured entries.
 	probeInterval = 5 * time.Millisecond
 	// loadStart is the time of the first entry, and measurementStart that of the first measured one.
 	loadStart, measurementStart = 500 * time.Millisecond, 3 * time.Second
@@ -116,7 +118,14 @@ func (m *latencyMeter) submitEntry() {
 	if burst := r.scenario.Burst; r.now >= burst.Start && r.now < burst.Start+burst.Duration {
 		entryBytes *= burst.Factor
 	}
-	entry := testkit.PadEntry(fmt.Sprint(r.now.Milliseconds()), entryBytes)
+	// A high load reaches more entry nodes, each of which then forwards.
+	entryCount := (entryBytes + maxEntryBytes - 1) / maxEntryBytes
+	for index := 1; index < entryCount; index++ {
+		entryNode := m.entryNodes[r.random.IntN(len(m.entryNodes))]
+		entryNode.application.Submit(testkit.PadEntry(fmt.Sprint(r.now.Milliseconds(), "/", index), entryBytes/entryCount))
+		entryNode.scheduleBatchEnd()
+	}
+	entry := testkit.PadEntry(fmt.Sprint(r.now.Milliseconds()), entryBytes/max(1, entryCount))
 	entryNode := m.entryNodes[r.random.IntN(len(m.entryNodes))]
 	entryNode.application.Submit(entry)
 	entryNode.scheduleBatchEnd()

@@ -36,6 +36,10 @@ var latencyScenarios = map[string]func(*scenarioBuilder){
 		b.Costs.NodesPerCore *= 2
 		b.addHostileMix()
 	},
+	"national": func(b *scenarioBuilder) {
+		b.Costs.NodesPerCore, b.Parameters.MaxPayloadBytes = 1, chain.MaxPayloadLimit
+		b.addHostileMix()
+	},
 	"wide-area": func(b *scenarioBuilder) {
 		b.assignSites([][]int{{}, {60}, {70, 110}, {80, 100, 110}})
 		b.addHostileMix()

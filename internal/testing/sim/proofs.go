@@ -154,7 +154,7 @@ func (r *run) forgeAttestation(proof *chain.SummitProof) *chain.SummitProof {
 
 // Speculate records the blocks that honest nodes execute speculatively.
 func (a chargedApplication) Speculate(block *chain.Block, payload application.Payload) (chain.Commit, bool, error) {
-	a.chargeSpeculation(block)
+	a.chargeSpeculation(block, payload)
 	commit, ok, err := a.Application.Speculate(block, payload)
 	if ok && a.node.isHonest() {
 		a.node.run.speculatedCommits[block.ID] = commit

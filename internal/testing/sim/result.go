@@ -63,6 +63,8 @@ type Result struct {
 	Era        chain.Era
 	Height     chain.Height
 	EntryCount int
+	// These sum the counters of the honest nodes.
+	SentPartCount, JoinedPartCount, FetchedPartCount, FetchedPayloadCount uint64
 	// ResumeRounds and ResumeTime run from the heal to the next final block.
 	ResumeRounds int
 	ResumeTime   time.Duration
@@ -112,7 +114,7 @@ func (n *node) buildNodeResult() NodeResult {
 }
 
 var kindNames = map[wire.Kind]string{
-	wire.KindUnits: "units", wire.KindProposal: "proposal", wire.KindShard: "shard",
+	wire.KindUnits: "units", wire.KindProposal: "proposal", wire.KindShard: "shard", wire.KindPart: "part",
 	wire.KindUnitRequest: "unit_request", wire.KindUnitResponse: "unit_response",
 	wire.KindTipRequest: "tip_request", wire.KindWindowRequest: "window_request", wire.KindEndorsement: "endorsement",
 	wire.KindPayloadRequest: "payload_request", wire.KindPayloadResponse: "payload_response", wire.KindForward: "forward",

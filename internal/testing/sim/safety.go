@@ -281,6 +281,10 @@ func (n *node) collectCounters() {
 	result.CatchUpCount += counters.CatchUps
 	result.FetchedUnitCount += counters.UnitsFetched
 	result.StallCount += counters.Stalls
+	result.SentPartCount += counters.PartsSent
+	result.JoinedPartCount += counters.PartsJoined
+	result.FetchedPartCount += counters.PartsFetched
+	result.FetchedPayloadCount += counters.PayloadsFetched
 	result.LeaderTimeoutCount += counters.LeaderTimeouts
 	result.TipCollectionCount += counters.TipCollections
 	result.WindowCollectionCount += counters.WindowCollections

@@ -23,7 +23,9 @@ const ForgedPrefix = "forged"
 // Payload is a list of opaque entries.
 type Payload struct {
 	Entries []string
-	encoded []byte
+	// VerifiedBytes is the size of the parts that ValidatePayload has checked.
+	VerifiedBytes int
+	encoded       []byte
 	// isTrusted is set if execution omits the check for forged entries, and isVoid if it found one.
 	isTrusted, isVoid bool
 }
@@ -96,6 +98,7 @@ type Application struct {
 	speculated []speculatedBlock
 
 	accepted  []string
+	holds     holdState
 	forwarded map[transport.PeerID][]string
 
 	snapshotMutex sync.Mutex
@@ -159,6 +162,9 @@ func (a *Application) ValidatePayload(encoded []byte) (application.Payload, erro
 	payload, err := a.DecodePayload(encoded)
 	if err == nil && slices.ContainsFunc(payload.(*Payload).Entries, isForged) {
 		return nil, fmt.Errorf("%w: payload has a forged entry", chain.ErrInvalid)
+	}
+	if err == nil {
+		payload.(*Payload).VerifiedBytes = len(encoded)
 	}
 	return payload, err
 }

@@ -21,7 +21,9 @@ func (a *Application) Submit(entry string) {
 // CollectForward implements application.Pool.
 func (a *Application) CollectForward(unexecuted []application.Payload) []byte {
 	a.removeExecuted()
-	return a.selectEntries(a.accepted, unexecuted, int(a.network.Parameters.MaxPayloadBytes)).encoded
+	batch := a.selectEntries(a.listUnheld(), unexecuted, int(a.network.Parameters.MaxPayloadBytes))
+	a.holds.lastBatch = batch.Entries
+	return batch.encoded
 }
 
 // CollectTopUp implements application.Pool. This pool sends no top-ups.
@@ -89,7 +91,7 @@ func (a *Application) BuildPayload(
 	unexecuted []application.Payload, maxBytes int,
 ) (application.Payload, []transport.PeerID) {
 	a.removeExecuted()
-	candidates := slices.Clone(a.accepted)
+	candidates := a.listUnheld()
 	var invalidForwarders []transport.PeerID
 	for _, peer := range slices.Sorted(maps.Keys(a.forwarded)) {
 		if slices.ContainsFunc(a.forwarded[peer], isForged) {

@@ -1,0 +1,45 @@
+package consensus
+
+import (
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/requester"
+)
+
+// The caller may broadcast the entries of a proposal before its round, as a part. The core sees only
+// whole payloads. These methods give the caller what it needs to schedule parts.
+
+// GetRecentPayloadSize returns the median payload size of the latest blocks. isKnown is false while the era has too few.
+func (c *Core) GetRecentPayloadSize() (size int, isKnown bool) {
+	if c.head == nil {
+		return 0, false
+	}
+	sizes := c.listPayloadSizes(c.head)
+	return int(computeMedian(sizes)), len(sizes) == comparedBlockCount
+}
+
+// GetPayloadLimit returns the limit on the payload of the next block, or 0 if the era has no further block.
+func (c *Core) GetPayloadLimit() int {
+	if c.head == nil || c.head.IsLastOfEra() {
+		return 0
+	}
+	return c.computePayloadLimit(c.head)
+}
+
+// CountLateRounds returns the number of rounds by which the own units miss their leaders.
+func (c *Core) CountLateRounds() chain.Round {
+	units := c.listUnsharedUnits()
+	if len(units) == 0 || units[0].Body.Round+1 >= c.round || isBelow(units[0], c.base) {
+		return 0
+	}
+	return (c.round - 1 - units[0].Body.Round) % maxLateRounds
+}
+
+// IsPunctual reports whether validator is on time in the last bundle that this node has followed.
+func (c *Core) IsPunctual(validator chain.ValidatorIndex) bool {
+	return c.base != nil && c.isOnTime(validator, c.base)
+}
+
+// RankPartHolder ranks peer for the request of a part, which punctual validators usually hold.
+func (c *Core) RankPartHolder(peer chain.ValidatorIndex) requester.Rank {
+	return c.rankPeer(peer, c.IsPunctual(peer))
+}

@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+// JoinPayloads implements application.Executor. Each account keeps the form that its part gives it.
+func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload, error) {
+	joined := &Payload{signatures: signaturesValid}
+	entryCount, maxBytes := 0, 0
+	for _, part := range parts {
+		part := part.(*Payload)
+		if len(part.entries) == 0 {
+			continue
+		}
+		if part.encoded[0] != payloadVersion {
+			return nil, fmt.Errorf("%w part: version is %d, expected %d", chain.ErrInvalid, part.encoded[0], payloadVersion)
+		}
+		if part.signatures != signaturesValid {
+			joined.signatures = signaturesUnchecked
+		}
+		entryCount, maxBytes = entryCount+len(part.entries), maxBytes+len(part.encoded)+application.MaxJoinOverhead
+	}
+	if entryCount == 0 {
+		return &Payload{}, nil
+	}
+	joined.entries = allocateEntries(entryCount)[:0]
+	for _, part := range parts {
+		joined.entries = append(joined.entries, part.(*Payload).entries...)
+	}
+	// chain.MaxPayloadLimit / minEntrySize fits in 16 bits, and a larger payload is refused below.
+	joined.encoded = binary.BigEndian.AppendUint16(append(make([]byte, 0, maxBytes), payloadVersion), uint16(entryCount))
+	var bodies transfer.CompactCodec
+	for index := range joined.entries {
+		joined.encoded = appendEntry(joined.encoded, &joined.entries[index], &bodies)
+	}
+	if limit := int(l.config.Network.Parameters.MaxPayloadBytes); len(joined.encoded) > limit {
+		return nil, fmt.Errorf("%w payload: %d bytes of joined parts exceed max_payload_bytes %d", chain.ErrInvalid, len(joined.encoded), limit)
+	}
+	return joined, nil
+}

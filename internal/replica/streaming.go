@@ -1,0 +1,248 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
+)
+
+// Under a high load, leaders stream their payloads (journal/decisions/payload-parts.md). With a lead of L rounds, in round r:
+//
+//  1. a validator forwards its entries to the first leader of round r+L, and holds them back until that round has passed;
+//  2. that leader builds a part from the forwards and broadcasts it;
+//  3. the leader of round r proposes its part, followed by whatever it has received since.
+//
+// Each validator chooses L from the recent blocks. They need not agree: a leader uses every forward, whenever it arrives.
+
+// leadRates holds the payload bytes per second from which the lead is 1 and 2 rounds.
+var leadRates = [...]int{}
+
+const (
+	// A lead ends below leadEndPercent of its rate.
+	leadEndPercent = 65
+	// A leader builds its part partBuildPercent of the round estimate after it has entered the round.
+	partBuildPercent = 40
+	// A rising lead needs two forwards in one round. The second follows after extraForwardPercent of the round estimate.
+	extraForwardPercent = 33
+	// A part under minSentPartBytes is not worth its messages, and travels in the proposal.
+	minSentPartBytes = 8 << 10
+	// partFailureRate is the share of the receivers that a part may miss, because they can fetch it in time.
+	partFailureRate = 0.15
+)
+
+type streamingState struct {
+	leadRounds chain.Round
+	era        chain.Era
+	round      chain.Round
+	// recipients holds the leader that has got this node's entries for each round from round on.
+	recipients map[chain.Round]chain.ValidatorIndex
+	// forwardAt is the time of the next early forward, and buildAt that of the part for builtRound.
+	forwardAt, buildAt time.Duration
+	builtRound         chain.Round
+	// ownParts holds the parts that this node has built for the rounds from round on.
+	ownParts partStore
+	// partHashes and remainder replace the payload of the last build in its proposal.
+	partHashes []chain.Hash
+	remainder  []byte
+}
+
+func (r *Replica) getTurn(round chain.Round) application.Turn {
+	return application.Turn(r.era+1)<<32 + application.Turn(round)
+}
+
+// chooseLead returns the lead that follows leadRounds at a load of bytesPerSecond.
+func chooseLead(leadRounds chain.Round, bytesPerSecond int) (chosen chain.Round) {
+	for index, rate := range leadRates {
+		if index < int(leadRounds) {
+			rate = rate * leadEndPercent / 100
+		}
+		if bytesPerSecond >= rate {
+			chosen++
+		}
+	}
+	return chosen
+}
+
+// enterStreamingRound schedules the early forward and the own part, once for each round of the core.
+func (r *Replica) enterStreamingRound() {
+	state, round, estimate := &r.streaming, r.core.GetRound(), r.estimator.GetEstimate()
+	if state.recipients == nil || state.era != r.era {
+		*state = streamingState{leadRounds: state.leadRounds, era: r.era, recipients: map[chain.Round]chain.ValidatorIndex{}}
+	} else if state.round == round {
+		return
+	}
+	state.round, state.forwardAt, state.buildAt = round, consensus.NoDeadline, consensus.NoDeadline
+	r.config.Application.ReleaseTurns(r.getTurn(round) - 1)
+	r.payloads.parts.pruneParts(round)
+	maps.DeleteFunc(state.recipients, func(other chain.Round, _ chain.ValidatorIndex) bool { return other < round })
+	state.ownParts = slices.DeleteFunc(state.ownParts, func(own *part) bool { return own.round < round })
+	// A validator that is a quorum alone limits its payloads to its uplink instead.
+	if size, isKnown := r.core.GetRecentPayloadSize(); isKnown && !r.validators.IsQuorum(slices.Max(r.validators.Weights)) {
+		state.leadRounds = chooseLead(state.leadRounds, int(time.Duration(size)*time.Second/max(estimate, time.Millisecond)))
+	}
+	if state.leadRounds == 0 || r.core.GetPayloadLimit() == 0 {
+		return
+	}
+	state.forwardAt = r.now
+	if _, hasForwarded := state.recipients[round]; !hasForwarded {
+		state.forwardAt += estimate * extraForwardPercent / 100
+	}
+	for ahead := round + 1; ahead <= round+state.leadRounds && state.buildAt == consensus.NoDeadline; ahead++ {
+		if leader, found := r.core.FindFirstLeader(ahead); found && leader == r.self && r.findOwnPart(ahead) == nil {
+			state.buildAt, state.builtRound = r.now+estimate*partBuildPercent/100, ahead
+		}
+	}
+}
+
+// hasForwardedEarly reports whether an early forward replaces forward. If it went to
+// another leader, or that leader has failed, its entries are released for forward.
+func (r *Replica) hasForwardedEarly(forward consensus.Forward) bool {
+	recipient, found := r.streaming.recipients[forward.Round]
+	if found && recipient == forward.Leaders[0] {
+		return r.streaming.leadRounds != 0
+	}
+	r.config.Application.ReleaseTurns(r.getTurn(forward.Round))
+	return false
+}
+
+// collectForward returns the entries for the leader of round, which extends head or a descendant.
+func (r *Replica) collectForward(head *dag.Block, round chain.Round) []byte {
+	entries := r.config.Application.CollectForward(r.listPendingPayloads(head, 0))
+	if r.streaming.leadRounds != 0 {
+		r.config.Application.HoldForwarded(r.getTurn(round))
+	}
+	return entries
+}
+
+// advanceStreaming sends the early forward and the own part when they are due.
+func (r *Replica) advanceStreaming() {
+	state := &r.streaming
+	if !r.isRunning || state.leadRounds == 0 || state.era != r.era || state.round != r.core.GetRound() {
+		return
+	}
+	if r.hasReached(state.forwardAt) {
+		r.forwardEarly()
+	}
+	if r.hasReached(state.buildAt) {
+		state.buildAt = consensus.NoDeadline
+		r.broadcastPart(state.builtRound)
+	}
+}
+
+// forwardEarly serves the first of the next leaders that has not got a forward.
+func (r *Replica) forwardEarly() {
+	defer r.endStage(StageForward, r.beginStage())
+	state := &r.streaming
+	target, lastRound := state.round+max(1, r.core.CountLateRounds()), state.round+state.leadRounds
+	for ; target < lastRound; target++ {
+		if _, hasForwarded := state.recipients[target]; !hasForwarded {
+			break
+		}
+	}
+	if state.forwardAt = consensus.NoDeadline; target < lastRound {
+		state.forwardAt = r.now + r.estimator.GetEstimate()*extraForwardPercent/100
+		r.hasReached(state.forwardAt)
+	}
+	leader, found := r.core.FindFirstLeader(target)
+	if !found || (leader != r.self && !r.isConnected(leader)) {
+		return
+	}
+	if state.recipients[target] = leader; leader == r.self {
+		return
+	}
+	if entries := r.collectForward(r.core.GetHead(), target); entries != nil {
+		r.sendMessage(leader, r.era, &wire.Forward{Entries: entries})
+	}
+}
+
+func (r *Replica) findOwnPart(round chain.Round) *part {
+	return r.streaming.ownParts.findSentPart(r.self, round)
+}
+
+// listPendingPayloads returns the effective payloads up to head, the checked parts of other
+// leaders for the rounds from the current one until before endRound, and the own parts.
+func (r *Replica) listPendingPayloads(head *dag.Block, endRound chain.Round) []application.Payload {
+	payloads := r.listEffectivePayloads(head)
+	for _, stored := range r.payloads.parts {
+		if stored.payload != nil && stored.sender != r.self && stored.round >= r.core.GetRound() && stored.round < endRound {
+			payloads = append(payloads, stored.payload)
+		}
+	}
+	for _, own := range r.streaming.ownParts {
+		payloads = append(payloads, own.payload)
+	}
+	return payloads
+}
+
+// broadcastPart builds the own part for round from the forwards so far.
+func (r *Replica) broadcastPart(round chain.Round) {
+	maxBytes := r.core.GetPayloadLimit() - 2*application.MaxJoinOverhead
+	if maxBytes <= 0 || !r.signing.MaySign() {
+		return
+	}
+	begin := r.beginStage()
+	payload := r.buildFromPool(r.listPendingPayloads(r.core.GetHead(), round), maxBytes)
+	r.endStage(StageBuildPayload, begin)
+	encoded := payload.GetBytes()
+	own := &part{sender: r.self, round: round, hash: chain.HashPayload(encoded), encoded: encoded, isChecked: true, payload: payload}
+	r.streaming.ownParts = append(r.streaming.ownParts, own)
+	if len(encoded) < minSentPartBytes {
+		return
+	}
+	defer r.endStage(StageBroadcast, r.beginStage())
+	r.payloads.parts.addPart(own)
+	r.counters.PartsSent++
+	failureRate := partFailureRate
+	if !r.hasQuorumMargin() {
+		failureRate = usualFailureRate
+	}
+	// The collectors until round have no time to relay.
+	var collectors []chain.ValidatorIndex
+	for earlier := r.core.GetRound(); earlier < round; earlier++ {
+		leader, _ := r.core.FindFirstLeader(earlier)
+		collectors = append(collectors, leader)
+	}
+	nextLeader, hasNextLeader := r.core.FindFirstLeader(round + 1)
+	r.broadcastMessage(broadcast.Key{Era: r.era, Round: round, Leader: r.self, IsPart: true},
+		wire.Encode(r.era, &wire.Part{Round: round, Payload: encoded}), failureRate, nextLeader, hasNextLeader,
+		func(peer chain.ValidatorIndex) bool {
+			return r.core.IsPunctual(peer) && !slices.Contains(collectors, peer)
+		})
+}
+
+// buildWithParts returns the payload for request: the own part of that round, if there is one and it fits, and a remainder from the pool.
+func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) application.Payload {
+	state, own := &r.streaming, r.findOwnPart(request.Round)
+	state.partHashes, state.remainder = nil, nil
+	if own == nil || len(own.encoded)+2*application.MaxJoinOverhead > maxBytes {
+		state.ownParts = slices.DeleteFunc(state.ownParts, func(other *part) bool { return other == own })
+		return r.buildFromPool(r.listPendingPayloads(request.Parent, 0), maxBytes)
+	}
+	remainder := r.buildFromPool(r.listPendingPayloads(request.Parent, 0), maxBytes-len(own.encoded)-2*application.MaxJoinOverhead)
+	joined, err := r.config.Application.JoinPayloads(own.payload, remainder)
+	if err != nil {
+		// The entries of the part are forwarded again.
+		r.config.Logger.Warn("could not join the own part", "round", request.Round, "error", err)
+		return remainder
+	}
+	if len(own.encoded) >= minSentPartBytes {
+		state.partHashes, state.remainder = []chain.Hash{own.hash}, remainder.GetBytes()
+	}
+	return joined
+}
+
+// citeOwnParts returns proposal with the hashes of its parts in place of their entries.
+func (r *Replica) citeOwnParts(proposal *wire.Proposal) *wire.Proposal {
+	state := &r.streaming
+	if len(state.partHashes) == 0 || len(proposal.Payload) == 0 || proposal.GetLeaderRound() != r.payloads.builtRound {
+		return proposal
+	}
+	return &wire.Proposal{Batch: proposal.Batch, PartHashes: state.partHashes, Payload: state.remainder}
+}

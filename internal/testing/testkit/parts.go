@@ -1,0 +1,50 @@
+package testkit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+type holdState struct {
+	lastBatch []string
+	// turns has the entries that are held.
+	turns map[string]application.Turn
+}
+
+// HoldForwarded implements application.Pool.
+func (a *Application) HoldForwarded(turn application.Turn) {
+	if a.holds.turns == nil {
+		a.holds.turns = map[string]application.Turn{}
+	}
+	for _, entry := range a.holds.lastBatch {
+		a.holds.turns[trimPadding(entry)] = turn
+	}
+}
+
+// ReleaseTurns implements application.Pool.
+func (a *Application) ReleaseTurns(last application.Turn) {
+	maps.DeleteFunc(a.holds.turns, func(_ string, turn application.Turn) bool { return turn <= last })
+}
+
+func (a *Application) listUnheld() []string {
+	return slices.DeleteFunc(slices.Clone(a.accepted), func(entry string) bool { return a.holds.turns[trimPadding(entry)] != 0 })
+}
+
+// JoinPayloads implements application.Executor.
+func (a *Application) JoinPayloads(parts ...application.Payload) (application.Payload, error) {
+	var entries []string
+	verifiedBytes := 0
+	for _, part := range parts {
+		entries, verifiedBytes = append(entries, part.(*Payload).Entries...), verifiedBytes+part.(*Payload).VerifiedBytes
+	}
+	joined := NewPayload(entries...)
+	joined.VerifiedBytes = verifiedBytes
+	if limit := int(a.network.Parameters.MaxPayloadBytes); len(joined.encoded) > limit {
+		return nil, fmt.Errorf("%w: %d bytes of joined parts exceed the limit %d", chain.ErrInvalid, len(joined.encoded), limit)
+	}
+	return joined, nil
+}
