@@ -110,12 +110,17 @@ func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, e
 
 // GetActivationNonce returns the proved number of transfers that address sent before the activation of rules version 2.
 func (c *Client) GetActivationNonce(ctx context.Context, address Address) (uint64, error) {
-	return runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (uint64, error) {
+	state, err := c.findActivationState(ctx, address)
+	return state.Nonce, err
+}
+
+func (c *Client) findActivationState(ctx context.Context, address Address) (provedState, error) {
+	return runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (provedState, error) {
 		_, first, err := c.fetchEnclosingStates(ctx, target, address, 0)
 		if err == nil && !first.IsActivation {
 			err = fmt.Errorf("%w: the state at height %d is not that of the activation", ErrInvalid, first.Height)
 		}
-		return first.Nonce, err
+		return first, err
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -13,42 +14,63 @@ import (
 	"github.com/bulrush-network/bulrush/types"
 )
 
-// BalanceProof is a verified proof of the Account of Address.
+// BalanceProof is a verified proof of the Account of Address. If it has an Opening, it is a statement.
 type BalanceProof struct {
 	Account
 	// Address is the account's address.
 	Address Address
 	// At, unless it is zero, is the time at which Height was the last block.
 	At time.Time
+	// Opening is the state before Entries, or nil.
+	Opening *Account
+	// Since, unless it is zero, is the first block time that Entries cover.
+	Since time.Time
+	// Entries lead from Opening to Account.
+	Entries []HistoryEntry
+	// Balances has the balance after each of Entries.
+	Balances []uint64
 
-	verified *proof.Balance
+	verified  *proof.Balance
+	statement *proof.Statement
+}
+
+func exportBalance(network *chain.Network, balance *proof.Balance, statement *proof.Statement) *BalanceProof {
+	exported := &BalanceProof{
+		Account: exportAccount(network, balance.Address, &statement.Closing), Address: balance.Address,
+		At: exportTime(balance.Closing.Time), Balances: slices.Clone(statement.Balances), verified: balance, statement: statement,
+	}
+	if balance.Opening != nil {
+		if exported.Opening = new(exportAccount(network, balance.Address, &statement.Opening)); balance.Opening.Time != 0 {
+			exported.Since = (balance.Opening.Time + 1).ToTime()
+		}
+	}
+	for index := range statement.Entries {
+		exported.Entries = append(exported.Entries, exportHistoryEntry(network, &statement.Entries[index]))
+	}
+	return exported
 }
 
 // ProveBalance returns the state of address after the last block with a time of at most at, which takes
 // an archive. If at is zero, it returns the result of GetAccount. It verifies proofs even with Config.SkipProofs.
 func (c *Client) ProveBalance(ctx context.Context, address Address, at time.Time) (*BalanceProof, error) {
-	if at.IsZero() {
-		latest, err := c.withProofs().findLatestState(ctx, address)
-		if latest.source == nil {
-			return nil, err
-		}
-		return &BalanceProof{exportAccount(c.network, address, &latest.state.Account), address, at, &proof.Balance{Address: address, State: latest.state.proof}}, err
+	return c.withProofs().proveCutoffs(ctx, &proof.Balance{Address: address, Closing: buildCutoff(at, 0)})
+}
+
+// ProveStatement is ProveBalance at until, with the entries of the blocks from the time since on and the state before them.
+// A zero since selects the activation of rules version 2. The entries stay in memory; StreamHistory has no such limit.
+func (c *Client) ProveStatement(ctx context.Context, address Address, since, until time.Time) (*BalanceProof, error) {
+	if !until.IsZero() && since.After(until) {
+		return nil, fmt.Errorf("since %s is after until %s", since, until)
 	}
-	balance, err := c.withProofs().fetchPastBalance(ctx, address, at)
-	if err != nil {
-		return nil, err
+	return c.withProofs().proveCutoffs(ctx, &proof.Balance{Address: address, Opening: new(buildCutoff(since, -1)), Closing: buildCutoff(until, 0)})
+}
+
+// buildCutoff returns the cutoff at instant plus offset, without its height. It has no time if instant is zero.
+func buildCutoff(instant time.Time, offset time.Duration) proof.Cutoff {
+	if instant.IsZero() {
+		return proof.Cutoff{}
 	}
-	commits := map[Height]*chain.Commit{}
-	for _, height := range balance.ListHeights() {
-		if commits[height], err = c.fetchProvedCommit(ctx, height); err != nil {
-			return nil, err
-		}
-	}
-	account, err := balance.Verify(c.network, commits)
-	if err != nil {
-		return nil, err
-	}
-	return &BalanceProof{exportAccount(c.network, address, &account), address, balance.Past.Time.ToTime(), balance}, nil
+	return proof.Cutoff{Time: max(types.NewTimestamp(instant.Add(offset)), 1)}
 }
 
 // withProofs returns a client for reads that ignores Config.SkipProofs.
@@ -56,27 +78,64 @@ func (c *Client) withProofs() *Client {
 	return &Client{Inspector: c.Inspector, network: c.network, verifier: c.verifier, commits: c.commits}
 }
 
-func (c *Client) fetchPastBalance(ctx context.Context, address Address, at time.Time) (*proof.Balance, error) {
-	height, err := c.FindLastHeight(ctx, at)
+// proveCutoffs completes balance, which has its address and the times of its cutoffs. A result can come with ErrStale.
+func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *BalanceProof, err error) {
+	var earlier, later provedState
+	if balance.Opening != nil {
+		if earlier, _, err = c.encloseCutoff(ctx, balance.Address, balance.Opening); err != nil {
+			return nil, err
+		}
+	}
+	var staleErr error
+	if balance.Closing.Time == 0 {
+		var latest latestReport
+		if latest, staleErr = c.findLatestState(ctx, balance.Address); latest.source == nil {
+			return nil, staleErr
+		}
+		later, balance.Closing.Height = latest.state, latest.state.Height
+	} else if balance.Opening != nil {
+		_, later, err = c.encloseCutoff(ctx, balance.Address, &balance.Closing)
+	} else {
+		earlier, later, err = c.encloseCutoff(ctx, balance.Address, &balance.Closing)
+	}
+	if balance.EarlierState, balance.State = earlier.proof, later.proof; err == nil && earlier.proof.Encoded != nil {
+		reader := segmentReader{client: c, address: balance.Address, earlier: &earlier.Account, later: &later.Account, keepsPaths: true, onProgress: func() {}}
+		balance.Entries, err = reader.readEntries(ctx)
+	}
+	heights, commits := balance.ListHeights(), map[Height]*chain.Commit{}
+	for index := 0; index < len(heights) && err == nil; index++ {
+		commits[heights[index]], err = c.fetchProvedCommit(ctx, heights[index])
+	}
 	if err != nil {
 		return nil, err
 	}
+	statement, err := balance.Verify(c.network, commits)
+	if err != nil {
+		return nil, err
+	}
+	return exportBalance(c.network, balance, statement), staleErr
+}
+
+// encloseCutoff sets the height of cutoff, which is that of the activation if it has no time, and returns the nearest provable states.
+func (c *Client) encloseCutoff(ctx context.Context, address Address, cutoff *proof.Cutoff) (earlier, later provedState, err error) {
+	if cutoff.Time == 0 {
+		earlier, err = c.findActivationState(ctx, address)
+		cutoff.Height = earlier.Height
+		return earlier, earlier, err
+	}
+	if cutoff.Height, err = c.FindLastHeight(ctx, cutoff.Time.ToTime()); err != nil {
+		return earlier, later, err
+	}
 	states, err := queryArchives(ctx, c, func(ctx context.Context, target *node) (states [2]provedState, err error) {
-		if states[0], states[1], err = c.fetchEnclosingStates(ctx, target, address, height); err == nil && states[0].proof.Encoded == nil {
-			err = fmt.Errorf("its earliest state is at height %d, above %d", states[1].Height, height)
+		if states[0], states[1], err = c.fetchEnclosingStates(ctx, target, address, cutoff.Height); err == nil && states[0].proof.Encoded == nil {
+			err = fmt.Errorf("its earliest state is at height %d, above %d", states[1].Height, cutoff.Height)
 		}
 		return states, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	reader := segmentReader{client: c, address: address, earlier: &states[0].Account, later: &states[1].Account, keepsPaths: true, onProgress: func() {}}
-	entries, err := reader.readEntries(ctx)
-	past := &proof.PastBalance{Time: types.NewTimestamp(at), Height: height, EarlierState: states[0].proof, Entries: entries}
-	return &proof.Balance{Address: address, State: states[1].proof, Past: past}, err
+	return states[0], states[1], err
 }
 
-// EncodeBalanceFile downloads the certificates of a result of ProveBalance. It returns
+// EncodeBalanceFile downloads the certificates of a result of ProveBalance or ProveStatement. It returns
 // the contents of a proof file, which VerifyBalanceFile and `bulrush verify` check.
 func (c *Client) EncodeBalanceFile(ctx context.Context, balance *BalanceProof) ([]byte, error) {
 	if balance.verified == nil {
@@ -95,7 +154,7 @@ func (c *Client) EncodeBalanceFile(ctx context.Context, balance *BalanceProof) (
 		}
 		commitChains = append(commitChains, commitChain)
 	}
-	return balance.verified.EncodeFile(c.network.ChainID, commitChains)
+	return balance.verified.EncodeFile(c.network.ChainID, balance.statement, commitChains)
 }
 
 // VerifyBalanceFile is VerifyProofFile for the result of EncodeBalanceFile. The state need not be the latest.
@@ -104,13 +163,9 @@ func VerifyBalanceFile(contents []byte, network *Network, threshold Percent) (*B
 	if err != nil {
 		return nil, 0, err
 	}
-	balance, account, reached, err := proof.VerifyBalanceFile(contents, trusted, sigverify.New(), threshold)
+	balance, statement, reached, err := proof.VerifyBalanceFile(contents, trusted, sigverify.New(), threshold)
 	if err != nil {
 		return nil, 0, markMalformed(err)
 	}
-	verified := &BalanceProof{Account: exportAccount(trusted, balance.Address, &account), Address: balance.Address, verified: balance}
-	if balance.Past != nil {
-		verified.At = balance.Past.Time.ToTime()
-	}
-	return verified, reached, nil
+	return exportBalance(trusted, balance, statement), reached, nil
 }

@@ -104,26 +104,29 @@ func TestChangedBalanceFileIsRejected(t *testing.T) {
 		expectNoError(t, err)
 		contents, err := client.EncodeBalanceFile(t.Context(), balance)
 		expectNoError(t, err)
-		getEntries := func(past jsonObject) []any { return past["entries"].([]any) }
-		for name, change := range map[string]func(file, past jsonObject){
+		getEntries := func(file jsonObject) []any { return file["entries"].([]any) }
+		for name, change := range map[string]func(file, closing jsonObject){
 			"":               func(_, _ jsonObject) {},
 			"address":        func(file, _ jsonObject) { file["address"] = getTestAddress(1).String() },
 			"chain id":       func(file, _ jsonObject) { file["chain_id"] = Hash{1}.String() },
-			"stated balance": func(file, _ jsonObject) { file["balance"] = 1 },
+			"unknown field":  func(file, _ jsonObject) { file["balance"] = 1 },
+			"stated balance": func(_, closing jsonObject) { closing["balance"] = 1 },
 			"no certificate": func(file, _ jsonObject) { file["commit_chains"] = file["commit_chains"].([]any)[1:] },
-			"later time":     func(_, past jsonObject) { past["time_ms"] = types.NewTimestamp(at.Add(time.Second)) },
-			"earlier time":   func(_, past jsonObject) { past["time_ms"] = types.NewTimestamp(at.Add(-2 * time.Second)) },
-			"lower height":   func(_, past jsonObject) { past["height"] = 1 },
-			"higher height":  func(_, past jsonObject) { past["height"] = 3 },
-			"omitted entry":  func(_, past jsonObject) { past["entries"] = getEntries(past)[1:] },
-			"repeated entry": func(_, past jsonObject) { getEntries(past)[2] = getEntries(past)[1] },
-			"order":          func(_, past jsonObject) { slices.Reverse(getEntries(past)) },
-			"amount":         func(_, past jsonObject) { getEntries(past)[0].(jsonObject)["transfer"].(jsonObject)["amount"] = 2 },
-			"added fees":     func(_, past jsonObject) { getEntries(past)[0].(jsonObject)["collected_fees"] = 2 },
-			"late start":     func(file, past jsonObject) { past["earlier_state"], past["entries"] = file["state"], []any{} },
-			"early end":      func(file, past jsonObject) { file["state"], past["entries"] = past["earlier_state"], []any{} },
+			"later time":     func(_, closing jsonObject) { closing["time_ms"] = types.NewTimestamp(at.Add(time.Second)) },
+			"earlier time":   func(_, closing jsonObject) { closing["time_ms"] = types.NewTimestamp(at.Add(-2 * time.Second)) },
+			"no time":        func(_, closing jsonObject) { delete(closing, "time_ms") },
+			"lower height":   func(_, closing jsonObject) { closing["height"] = 1 },
+			"higher height":  func(_, closing jsonObject) { closing["height"] = 3 },
+			"omitted entry":  func(file, _ jsonObject) { file["entries"] = getEntries(file)[1:] },
+			"repeated entry": func(file, _ jsonObject) { getEntries(file)[2] = getEntries(file)[1] },
+			"order":          func(file, _ jsonObject) { slices.Reverse(getEntries(file)) },
+			"amount":         func(file, _ jsonObject) { getEntries(file)[0].(jsonObject)["transfer"].(jsonObject)["amount"] = 2 },
+			"added fees":     func(file, _ jsonObject) { getEntries(file)[0].(jsonObject)["collected_fees"] = 2 },
+			"late start":     func(file, _ jsonObject) { file["earlier_state"], file["entries"] = file["state"], []any{} },
+			"no start":       func(file, _ jsonObject) { delete(file, "earlier_state"); delete(file, "entries") },
+			"early end":      func(file, _ jsonObject) { file["state"], file["entries"] = file["earlier_state"], []any{} },
 		} {
-			changed := changeFile(t, contents, func(file jsonObject) { change(file, file["past"].(jsonObject)) })
+			changed := changeFile(t, contents, func(file jsonObject) { change(file, file["closing"].(jsonObject)) })
 			if _, _, err := VerifyBalanceFile(changed, parseNetwork(t, ledger), 0); name == "" {
 				expectNoError(t, err)
 			} else {

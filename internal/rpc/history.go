@@ -64,9 +64,11 @@ func (s *service) readHistoryPage(
 	for _, entry := range page.Entries {
 		if withPath && entry.Transfer != nil {
 			if entry.Height != treeHeight {
-				if err := s.rebuildTree(ctx, &tree, entry.Height); err != nil {
+				block, err := s.backend.ReadBlock(ctx, entry.Height, 1, false)
+				if err != nil {
 					return nil, err
 				}
+				rebuildTree(&tree, block)
 			}
 			treeHeight, entry.Path = entry.Height, tree.GetPath(int(entry.Index))
 		}
@@ -75,15 +77,10 @@ func (s *service) readHistoryPage(
 	return response, nil
 }
 
-func (s *service) rebuildTree(ctx context.Context, tree *transfer.Tree, height chain.Height) error {
-	block, err := s.backend.ReadBlock(ctx, height, 1, false)
-	if err != nil {
-		return err
-	}
+func rebuildTree(tree *transfer.Tree, block *api.Block) {
 	ids, outcomes := make([]chain.Hash, len(block.Entries)), make([]transfer.Outcome, len(block.Entries))
 	for index, entry := range block.Entries {
 		ids[index], outcomes[index] = entry.ID, entry.Outcome
 	}
 	tree.Rebuild(ids, outcomes)
-	return nil
 }

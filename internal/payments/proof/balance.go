@@ -1,7 +1,6 @@
 package proof
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -11,70 +10,114 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
-// Balance proves the state of an account, given the commits at the heights of ListHeights.
+// Balance proves the state of an account at Closing, given the commits at the heights of ListHeights.
+// With Opening, it is a statement, which also proves the state there and all entries in between.
 type Balance struct {
 	Address chain.PublicKey
-	State   api.AccountProof
-	// Past, if set, selects an earlier state than State.
-	Past *PastBalance
+	// EarlierState and State enclose the cutoffs, and Entries are all those between them. EarlierState may be zero if only State is shown.
+	EarlierState, State api.AccountProof
+	Entries             []api.HistoryEntry
+	Opening             *Cutoff
+	Closing             Cutoff
 }
 
-// PastBalance derives the state at a time from two proved states that enclose it and all entries between them.
-type PastBalance struct {
-	Time chain.Timestamp
-	// Height is that of the last block with at most that time.
-	Height       chain.Height
-	EarlierState api.AccountProof
-	Entries      []api.HistoryEntry
+// Cutoff selects the state after the block at Height. That is the last block with a time of at most Time or,
+// if Time is 0, the block of the nearest enclosing state.
+type Cutoff struct {
+	Time   chain.Timestamp `json:"time_ms,omitempty"`
+	Height chain.Height    `json:"height"`
+}
+
+// Statement is what a Balance shows. Without an opening cutoff, only Closing is set.
+type Statement struct {
+	Opening, Closing accountproof.Account
+	Entries          []api.HistoryEntry
+	// Balances has the balance after each of Entries.
+	Balances []uint64
 }
 
 // ListHeights returns, in ascending order, the heights of the commits that Verify needs.
 func (b *Balance) ListHeights() []chain.Height {
 	heights := []chain.Height{b.State.CommitHeight}
-	if past := b.Past; past != nil {
-		heights = append(heights, past.EarlierState.CommitHeight, max(past.Height, 1), past.Height+1)
-		for index := range past.Entries {
-			heights = append(heights, past.Entries[index].Height)
+	if b.EarlierState.Encoded != nil {
+		heights = append(heights, b.EarlierState.CommitHeight)
+	}
+	for _, cutoff := range []*Cutoff{b.Opening, &b.Closing} {
+		if cutoff != nil && cutoff.Time != 0 {
+			heights = append(heights, max(cutoff.Height, 1), cutoff.Height+1)
 		}
+	}
+	for index := range b.Entries {
+		heights = append(heights, b.Entries[index].Height)
 	}
 	slices.Sort(heights)
 	return slices.Compact(heights)
 }
 
-// Verify returns the state that the proof shows. commits must be proved. Errors wrap chain.ErrInvalid.
-func (b *Balance) Verify(network *chain.Network, commits map[chain.Height]*chain.Commit) (accountproof.Account, error) {
+// Verify returns what the proof shows. commits must be proved. Errors wrap chain.ErrInvalid.
+func (b *Balance) Verify(network *chain.Network, commits map[chain.Height]*chain.Commit) (*Statement, error) {
+	earlier, later, err := b.verifyHistory(network, commits)
+	if err != nil {
+		return nil, err
+	}
+	statement := new(Statement)
+	if statement.Closing, err = b.deriveState(network, commits, b.Closing, earlier, later, later); err != nil || b.Opening == nil {
+		return statement, err
+	}
+	if statement.Opening, err = b.deriveState(network, commits, *b.Opening, earlier, statement.Closing, earlier); err != nil {
+		return nil, err
+	}
+	account := statement.Opening
+	for _, entry := range b.Entries {
+		if b.Opening.Height < entry.Height && entry.Height <= b.Closing.Height {
+			applyEntry(&account, b.Address, &entry, network.Parameters.TransferFee)
+			statement.Entries, statement.Balances = append(statement.Entries, entry), append(statement.Balances, account.Balance)
+		}
+	}
+	return statement, nil
+}
+
+// verifyHistory returns the enclosing states, once it has checked that Entries lead from one to the other.
+func (b *Balance) verifyHistory(network *chain.Network, commits map[chain.Height]*chain.Commit) (earlier, later accountproof.Account, err error) {
 	for _, height := range b.ListHeights() {
 		if commits[height] == nil {
-			return accountproof.Account{}, fmt.Errorf("%w: the proof lacks the commit at height %d", chain.ErrInvalid, height)
+			return earlier, later, fmt.Errorf("%w: the proof lacks the commit at height %d", chain.ErrInvalid, height)
 		}
 	}
-	later, err := accountproof.Verify(commits[b.State.CommitHeight], b.Address, b.State.Encoded)
-	if err != nil || b.Past == nil {
-		return later, err
+	later, err = accountproof.Verify(commits[b.State.CommitHeight], b.Address, b.State.Encoded)
+	if earlier = later; err == nil && b.EarlierState.Encoded != nil {
+		earlier, err = accountproof.Verify(commits[b.EarlierState.CommitHeight], b.Address, b.EarlierState.Encoded)
 	}
-	past := b.Past
-	account, err := accountproof.Verify(commits[past.EarlierState.CommitHeight], b.Address, past.EarlierState.Encoded)
-	if err != nil {
-		return accountproof.Account{}, err
+	if err == nil {
+		err = VerifyHistoryPositions(&earlier, &later, b.Entries)
 	}
-	if past.Height < account.Height || past.Height > later.Height {
-		return accountproof.Account{}, fmt.Errorf("%w: the states at heights %d and %d do not enclose height %d", chain.ErrInvalid, account.Height, later.Height, past.Height)
+	for index := 0; index < len(b.Entries) && err == nil; index++ {
+		err = VerifyHistoryEntry(network, commits[b.Entries[index].Height], b.Address, &b.Entries[index])
 	}
-	blockTime, timeErr := past.verifyTime(commits)
-	if err := errors.Join(timeErr, VerifyHistoryPositions(&account, &later, past.Entries)); err != nil {
-		return accountproof.Account{}, err
+	return earlier, later, err
+}
+
+// deriveState returns the state at cutoff, which must lie from earlier to later. nearest is the result for a cutoff without a time.
+func (b *Balance) deriveState(
+	network *chain.Network, commits map[chain.Height]*chain.Commit, cutoff Cutoff, earlier, later, nearest accountproof.Account,
+) (accountproof.Account, error) {
+	if cutoff.Height < earlier.Height || cutoff.Height > later.Height || (cutoff.Time == 0 && cutoff.Height != nearest.Height) {
+		return earlier, fmt.Errorf("%w: the states at heights %d and %d do not show the state at height %d", chain.ErrInvalid, earlier.Height, later.Height, cutoff.Height)
 	}
-	for index := range past.Entries {
-		entry := &past.Entries[index]
-		if err := VerifyHistoryEntry(network, commits[entry.Height], b.Address, entry); err != nil {
-			return accountproof.Account{}, err
-		}
-		if entry.Height <= past.Height {
-			applyEntry(&account, b.Address, entry, network.Parameters.TransferFee)
-		}
+	if cutoff.Time == 0 {
+		return nearest, nil
 	}
-	account.Exists = account.Exists || (b.Address == transfer.TreasuryAddress && past.Height != 0)
-	account.Height, account.Time = past.Height, blockTime
+	account := earlier
+	if account.Height, account.Time = cutoff.Height, 0; cutoff.Height != 0 {
+		account.Time = commits[cutoff.Height].Time
+	}
+	if !commits[max(cutoff.Height, 1)].IsExtended || account.Time > cutoff.Time || commits[cutoff.Height+1].Time <= cutoff.Time {
+		return earlier, fmt.Errorf("%w: block %d is not the last one at the time %d", chain.ErrInvalid, cutoff.Height, cutoff.Time)
+	}
+	for index := 0; index < len(b.Entries) && b.Entries[index].Height <= cutoff.Height; index++ {
+		applyEntry(&account, b.Address, &b.Entries[index], network.Parameters.TransferFee)
+	}
+	account.Exists = account.Exists || (b.Address == transfer.TreasuryAddress && cutoff.Height != 0)
 	return account, nil
 }
 
@@ -85,16 +128,4 @@ func SummarizeAccount(network *chain.Network, address chain.PublicKey, state *ac
 		Exists: state.Exists, Balance: state.Balance, LockedBalance: state.Balance - spendable,
 		EntryCount: state.EntryCount, Height: state.Height, Time: state.Time,
 	}
-}
-
-// verifyTime checks that Height is the last block with at most Time, and returns the time of that block.
-func (p *PastBalance) verifyTime(commits map[chain.Height]*chain.Commit) (chain.Timestamp, error) {
-	var blockTime chain.Timestamp
-	if p.Height != 0 {
-		blockTime = commits[p.Height].Time
-	}
-	if !commits[max(p.Height, 1)].IsExtended || blockTime > p.Time || commits[p.Height+1].Time <= p.Time {
-		return 0, fmt.Errorf("%w: block %d is not the last one at the time %d", chain.ErrInvalid, p.Height, p.Time)
-	}
-	return blockTime, nil
 }

@@ -4,18 +4,25 @@ import (
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
-// balanceFile states no balance: each value of the result comes from a proof.
+// balanceFile is the file of a Balance. Every value that it states is checked.
 type balanceFile struct {
 	fileHeader
 	Address      chain.PublicKey `json:"address"`
+	Opening      *cutoffFields   `json:"opening,omitempty"`
+	Closing      cutoffFields    `json:"closing"`
+	Entries      []entryFields   `json:"entries,omitempty"`
+	EarlierState stateFields     `json:"earlier_state,omitzero"`
 	State        stateFields     `json:"state"`
-	Past         *pastFields     `json:"past,omitempty"`
 	CommitChains []chainFields   `json:"commit_chains"`
+}
+
+type cutoffFields struct {
+	Cutoff
+	Balance uint64 `json:"balance"`
 }
 
 type stateFields struct {
@@ -31,13 +38,6 @@ func (f stateFields) decodeState() api.AccountProof {
 	return api.AccountProof{CommitHeight: f.CommitHeight, Encoded: f.Proof}
 }
 
-type pastFields struct {
-	Time         chain.Timestamp `json:"time_ms"`
-	Height       chain.Height    `json:"height"`
-	EarlierState stateFields     `json:"earlier_state"`
-	Entries      []entryFields   `json:"entries"`
-}
-
 type entryFields struct {
 	Height        chain.Height     `json:"height"`
 	Index         uint32           `json:"index"`
@@ -48,51 +48,60 @@ type entryFields struct {
 	CollectedFees uint64           `json:"collected_fees,omitempty"`
 }
 
-// EncodeFile returns the contents of a proof file. commitChains must cover the heights of ListHeights.
-func (b *Balance) EncodeFile(chainID chain.Hash, commitChains []*api.CommitChain) ([]byte, error) {
-	file := balanceFile{fileHeader: fileHeader{BalanceFileVersion, chainID}, Address: b.Address, State: buildStateFields(b.State)}
+// EncodeFile returns the contents of a proof file. statement is the result of Verify, and commitChains cover the heights of ListHeights.
+func (b *Balance) EncodeFile(chainID chain.Hash, statement *Statement, commitChains []*api.CommitChain) ([]byte, error) {
+	file := balanceFile{
+		fileHeader: fileHeader{BalanceFileVersion, chainID}, Address: b.Address, Closing: cutoffFields{b.Closing, statement.Closing.Balance},
+		EarlierState: buildStateFields(b.EarlierState), State: buildStateFields(b.State),
+	}
+	if b.Opening != nil {
+		file.Opening = &cutoffFields{*b.Opening, statement.Opening.Balance}
+	}
 	for _, commitChain := range commitChains {
 		file.CommitChains = append(file.CommitChains, buildChainFields(commitChain))
 	}
-	if past := b.Past; past != nil {
-		file.Past = &pastFields{past.Time, past.Height, buildStateFields(past.EarlierState), make([]entryFields, len(past.Entries))}
-		for index, entry := range past.Entries {
-			file.Past.Entries[index] = entryFields{
-				entry.Height, entry.Index, entry.Time, buildTransferFields(entry.Transfer), entry.Outcome, entry.Path, entry.CollectedFees,
-			}
-		}
+	for _, entry := range b.Entries {
+		file.Entries = append(file.Entries, entryFields{
+			entry.Height, entry.Index, entry.Time, buildTransferFields(entry.Transfer), entry.Outcome, entry.Path, entry.CollectedFees,
+		})
 	}
 	return encodeFile(&file)
 }
 
-// VerifyBalanceFile returns the proof in a file of network, the state that it shows, and the
+// VerifyBalanceFile returns the proof in a file of network, what it shows, and the
 // lowest threshold of its commit chains, which is at least minimumThreshold.
 func VerifyBalanceFile(
 	contents []byte, network *chain.Network, verifier chain.Verifier, minimumThreshold chain.Percent,
-) (*Balance, accountproof.Account, chain.Percent, error) {
+) (*Balance, *Statement, chain.Percent, error) {
 	var file balanceFile
 	if err := decodeFile(contents, &file, network, BalanceFileVersion); err != nil {
-		return nil, accountproof.Account{}, 0, err
+		return nil, nil, 0, err
 	}
 	commits, threshold, err := verifyChainFields(file.CommitChains, network, verifier, minimumThreshold)
 	if err != nil {
-		return nil, accountproof.Account{}, 0, err
+		return nil, nil, 0, err
 	}
 	balance, err := file.decodeBalance()
 	if err != nil {
-		return nil, accountproof.Account{}, 0, err
+		return nil, nil, 0, err
 	}
-	account, err := balance.Verify(network, commits)
-	return balance, account, threshold, err
+	statement, err := balance.Verify(network, commits)
+	switch {
+	case err != nil:
+	case file.Closing.Balance != statement.Closing.Balance:
+		err = fmt.Errorf("%w: the file states the closing balance %d, but proves %d", chain.ErrInvalid, file.Closing.Balance, statement.Closing.Balance)
+	case file.Opening != nil && file.Opening.Balance != statement.Opening.Balance:
+		err = fmt.Errorf("%w: the file states the opening balance %d, but proves %d", chain.ErrInvalid, file.Opening.Balance, statement.Opening.Balance)
+	}
+	return balance, statement, threshold, err
 }
 
 func (f *balanceFile) decodeBalance() (*Balance, error) {
-	balance := &Balance{Address: f.Address, State: f.State.decodeState()}
-	if f.Past == nil {
-		return balance, nil
+	balance := &Balance{Address: f.Address, EarlierState: f.EarlierState.decodeState(), State: f.State.decodeState(), Closing: f.Closing.Cutoff}
+	if f.Opening != nil {
+		balance.Opening = &f.Opening.Cutoff
 	}
-	balance.Past = &PastBalance{Time: f.Past.Time, Height: f.Past.Height, EarlierState: f.Past.EarlierState.decodeState()}
-	for index, fields := range f.Past.Entries {
+	for index, fields := range f.Entries {
 		signed, err := fields.Transfer.decodeTransfer()
 		if err != nil {
 			return nil, fmt.Errorf("entries[%d]: %w", index, err)
@@ -104,7 +113,7 @@ func (f *balanceFile) decodeBalance() (*Balance, error) {
 		if signed != nil {
 			entry.ID = signed.ComputeID(f.ChainID)
 		}
-		balance.Past.Entries = append(balance.Past.Entries, entry)
+		balance.Entries = append(balance.Entries, entry)
 	}
 	return balance, nil
 }

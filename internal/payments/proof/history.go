@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -17,6 +18,20 @@ import (
 func IsInHistory(entry *api.Entry, address chain.PublicKey) bool {
 	signed := entry.Transfer
 	return signed.Sender == address || (signed.Recipient == address && (entry.Outcome == transfer.Applied || signed.HasNonce()))
+}
+
+// IsDeposit reports whether entry has moved funds from another account to one of recipients.
+func IsDeposit(entry *api.Entry, recipients map[chain.PublicKey]bool) bool {
+	signed := entry.Transfer
+	return signed != nil && entry.Outcome == transfer.Applied && recipients[signed.Recipient] && signed.Sender != signed.Recipient
+}
+
+// VerifyDeposit checks entry against the proved commit at its height.
+func VerifyDeposit(chainID chain.Hash, commit *chain.Commit, recipients map[chain.PublicKey]bool, entry *api.HistoryEntry) error {
+	if !IsDeposit(&entry.Entry, recipients) || entry.Time != commit.Time {
+		return fmt.Errorf("%w: the entry at height %d, index %d is no requested deposit, or has a false time", chain.ErrInvalid, entry.Height, entry.Index)
+	}
+	return cmp.Or(VerifyEntry(chainID, &entry.Entry), VerifyInclusion(commit, entry.ID, entry.Outcome, entry.Position, entry.Path))
 }
 
 // GetFee returns what the sender of each transfer in the block of commit has paid.

@@ -64,6 +64,9 @@ type DataBackend interface {
 	// account sent or received, oldest first. A node without that index returns an
 	// error that wraps ErrUnsupported.
 	ListAccountTransfers(ctx context.Context, request HistoryRequest) (HistoryPage, error)
+	// ListActiveHeights returns, in ascending order, the first limit heights from first through last that may have an entry
+	// of one of addresses. They include each height that the node has lost. last must be final.
+	ListActiveHeights(ctx context.Context, addresses []chain.PublicKey, first, last chain.Height, limit int) []chain.Height
 
 	// GetFinalHeight returns the highest block that is final at threshold.
 	GetFinalHeight(threshold chain.Percent) chain.Height

@@ -191,3 +191,8 @@ func (c *Chain) ListAccountTransfers(_ context.Context, request api.HistoryReque
 	}
 	return page, nil
 }
+
+// ListActiveHeights implements api.Backend.
+func (c *Chain) ListActiveHeights(_ context.Context, _ []chain.PublicKey, first, last chain.Height, limit int) []chain.Height {
+	return api.ListHeights(first, last, limit)
+}

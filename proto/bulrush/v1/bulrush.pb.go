@@ -2129,6 +2129,138 @@ func (x *ListAccountTransfersResponse) GetIsStale() bool {
 	return false
 }
 
+type ReadDepositsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 10000 recipients.
+	Addresses        []string  `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	From             *Position `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	ThresholdPercent uint32    `protobuf:"varint,3,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
+	// The time to wait for a deposit; 0 does not wait.
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WithPath      bool   `protobuf:"varint,5,opt,name=with_path,json=withPath,proto3" json:"with_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadDepositsRequest) Reset() {
+	*x = ReadDepositsRequest{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadDepositsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadDepositsRequest) ProtoMessage() {}
+
+func (x *ReadDepositsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadDepositsRequest.ProtoReflect.Descriptor instead.
+func (*ReadDepositsRequest) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ReadDepositsRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *ReadDepositsRequest) GetFrom() *Position {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ReadDepositsRequest) GetThresholdPercent() uint32 {
+	if x != nil {
+		return x.ThresholdPercent
+	}
+	return 0
+}
+
+func (x *ReadDepositsRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ReadDepositsRequest) GetWithPath() bool {
+	if x != nil {
+		return x.WithPath
+	}
+	return false
+}
+
+type ReadDepositsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every applied transfer from another account at or after from and before next; at most 1000.
+	Entries []*PositionedEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The value of from for the next call. It equals from if the node has no further final block.
+	Next          *Position `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadDepositsResponse) Reset() {
+	*x = ReadDepositsResponse{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadDepositsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadDepositsResponse) ProtoMessage() {}
+
+func (x *ReadDepositsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadDepositsResponse.ProtoReflect.Descriptor instead.
+func (*ReadDepositsResponse) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ReadDepositsResponse) GetEntries() []*PositionedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadDepositsResponse) GetNext() *Position {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type Block struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Height           uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -2150,7 +2282,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2294,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2307,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -2271,7 +2403,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2415,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2428,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BlockRange) GetFromHeight() uint64 {
@@ -2347,7 +2479,7 @@ type ReadBlocksRequest struct {
 
 func (x *ReadBlocksRequest) Reset() {
 	*x = ReadBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2491,7 @@ func (x *ReadBlocksRequest) String() string {
 func (*ReadBlocksRequest) ProtoMessage() {}
 
 func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2504,7 @@ func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ReadBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadBlocksRequest) GetRange() *BlockRange {
@@ -2411,7 +2543,7 @@ type ReadBlocksResponse struct {
 
 func (x *ReadBlocksResponse) Reset() {
 	*x = ReadBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2555,7 @@ func (x *ReadBlocksResponse) String() string {
 func (*ReadBlocksResponse) ProtoMessage() {}
 
 func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2568,7 @@ func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ReadBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadBlocksResponse) GetBlocks() []*Block {
@@ -2469,7 +2601,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2613,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2626,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamBlocksRequest) GetRange() *BlockRange {
@@ -2513,7 +2645,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2657,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2670,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -2562,7 +2694,7 @@ type GetCommitChainRequest struct {
 
 func (x *GetCommitChainRequest) Reset() {
 	*x = GetCommitChainRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2706,7 @@ func (x *GetCommitChainRequest) String() string {
 func (*GetCommitChainRequest) ProtoMessage() {}
 
 func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2719,7 @@ func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitChainRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetCommitChainRequest) GetHeight() uint64 {
@@ -2627,7 +2759,7 @@ type GetCommitChainResponse struct {
 
 func (x *GetCommitChainResponse) Reset() {
 	*x = GetCommitChainResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2771,7 @@ func (x *GetCommitChainResponse) String() string {
 func (*GetCommitChainResponse) ProtoMessage() {}
 
 func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2784,7 @@ func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitChainResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetCommitChainResponse) GetCommitChain() *CommitChain {
@@ -2673,7 +2805,7 @@ type StreamCommitChainsRequest struct {
 
 func (x *StreamCommitChainsRequest) Reset() {
 	*x = StreamCommitChainsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2817,7 @@ func (x *StreamCommitChainsRequest) String() string {
 func (*StreamCommitChainsRequest) ProtoMessage() {}
 
 func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2830,7 @@ func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsRequest.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamCommitChainsRequest) GetFromHeight() uint64 {
@@ -2724,7 +2856,7 @@ type StreamCommitChainsResponse struct {
 
 func (x *StreamCommitChainsResponse) Reset() {
 	*x = StreamCommitChainsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2868,7 @@ func (x *StreamCommitChainsResponse) String() string {
 func (*StreamCommitChainsResponse) ProtoMessage() {}
 
 func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2881,7 @@ func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsResponse.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StreamCommitChainsResponse) GetCommitChain() *CommitChain {
@@ -2769,7 +2901,7 @@ type Pruned struct {
 
 func (x *Pruned) Reset() {
 	*x = Pruned{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2913,7 @@ func (x *Pruned) String() string {
 func (*Pruned) ProtoMessage() {}
 
 func (x *Pruned) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2926,7 @@ func (x *Pruned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pruned.ProtoReflect.Descriptor instead.
 func (*Pruned) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Pruned) GetEarliestHeight() uint64 {
@@ -2812,7 +2944,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2956,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2969,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
 }
 
 type CatchUpProgress struct {
@@ -2853,7 +2985,7 @@ type CatchUpProgress struct {
 
 func (x *CatchUpProgress) Reset() {
 	*x = CatchUpProgress{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2997,7 @@ func (x *CatchUpProgress) String() string {
 func (*CatchUpProgress) ProtoMessage() {}
 
 func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3010,7 @@ func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
 func (*CatchUpProgress) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CatchUpProgress) GetPhase() string {
@@ -2955,7 +3087,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3099,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3112,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetStatusResponse) GetState() string {
@@ -3159,7 +3291,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3303,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3316,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
 }
 
 type Peer struct {
@@ -3213,7 +3345,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3357,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3370,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Peer) GetPublicKey() string {
@@ -3348,7 +3480,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3492,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3505,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListPeersResponse) GetPeers() []*Peer {
@@ -3391,7 +3523,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3535,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3548,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
 }
 
 type Evidence struct {
@@ -3433,7 +3565,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3577,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3590,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Evidence) GetValidator() string {
@@ -3498,7 +3630,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3642,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3655,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3541,7 +3673,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3685,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3698,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
 }
 
 type GetGenesisResponse struct {
@@ -3580,7 +3712,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3724,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3737,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetGenesisResponse) GetChainId() string {
@@ -3631,7 +3763,7 @@ type RequestFundsRequest struct {
 
 func (x *RequestFundsRequest) Reset() {
 	*x = RequestFundsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3775,7 @@ func (x *RequestFundsRequest) String() string {
 func (*RequestFundsRequest) ProtoMessage() {}
 
 func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3788,7 @@ func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsRequest.ProtoReflect.Descriptor instead.
 func (*RequestFundsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RequestFundsRequest) GetAddress() string {
@@ -3676,7 +3808,7 @@ type RequestFundsResponse struct {
 
 func (x *RequestFundsResponse) Reset() {
 	*x = RequestFundsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3688,7 +3820,7 @@ func (x *RequestFundsResponse) String() string {
 func (*RequestFundsResponse) ProtoMessage() {}
 
 func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3701,7 +3833,7 @@ func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsResponse.ProtoReflect.Descriptor instead.
 func (*RequestFundsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RequestFundsResponse) GetTransfer() *Transfer {
@@ -3729,7 +3861,7 @@ type ReadRecordsRequest struct {
 
 func (x *ReadRecordsRequest) Reset() {
 	*x = ReadRecordsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +3873,7 @@ func (x *ReadRecordsRequest) String() string {
 func (*ReadRecordsRequest) ProtoMessage() {}
 
 func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,7 +3886,7 @@ func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{53}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadRecordsRequest) GetLastHeight() uint64 {
@@ -3783,7 +3915,7 @@ type ReadRecordsResponse struct {
 
 func (x *ReadRecordsResponse) Reset() {
 	*x = ReadRecordsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3927,7 @@ func (x *ReadRecordsResponse) String() string {
 func (*ReadRecordsResponse) ProtoMessage() {}
 
 func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3940,7 @@ func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{54}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReadRecordsResponse) GetRecords() [][]byte {
@@ -4000,7 +4132,16 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x1b.bulrush.v1.PositionedEntryR\aentries\x12(\n" +
 	"\x04next\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04next\x12!\n" +
 	"\ffinal_height\x18\x03 \x01(\x04R\vfinalHeight\x12\x19\n" +
-	"\bis_stale\x18\x04 \x01(\bR\aisStale\"\xb7\x02\n" +
+	"\bis_stale\x18\x04 \x01(\bR\aisStale\"\xc0\x01\n" +
+	"\x13ReadDepositsRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12(\n" +
+	"\x04from\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04from\x12+\n" +
+	"\x11threshold_percent\x18\x03 \x01(\rR\x10thresholdPercent\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1b\n" +
+	"\twith_path\x18\x05 \x01(\bR\bwithPath\"w\n" +
+	"\x14ReadDepositsResponse\x125\n" +
+	"\aentries\x18\x01 \x03(\v2\x1b.bulrush.v1.PositionedEntryR\aentries\x12(\n" +
+	"\x04next\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04next\"\xb7\x02\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x10\n" +
@@ -4130,7 +4271,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\"Q\n" +
 	"\x13ReadRecordsResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\xb6\r\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\x89\x0e\n" +
 	"\x0eBulrushService\x12l\n" +
 	"\x15GetTransferParameters\x12(.bulrush.v1.GetTransferParametersRequest\x1a).bulrush.v1.GetTransferParametersResponse\x12?\n" +
 	"\x06Submit\x12\x19.bulrush.v1.SubmitRequest\x1a\x1a.bulrush.v1.SubmitResponse\x12U\n" +
@@ -4142,7 +4283,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12\x1d.bulrush.v1.GetAccountRequest\x1a\x1e.bulrush.v1.GetAccountResponse\x12]\n" +
 	"\x10GetAccountProofs\x12#.bulrush.v1.GetAccountProofsRequest\x1a$.bulrush.v1.GetAccountProofsResponse\x12i\n" +
-	"\x14ListAccountTransfers\x12'.bulrush.v1.ListAccountTransfersRequest\x1a(.bulrush.v1.ListAccountTransfersResponse\x12K\n" +
+	"\x14ListAccountTransfers\x12'.bulrush.v1.ListAccountTransfersRequest\x1a(.bulrush.v1.ListAccountTransfersResponse\x12Q\n" +
+	"\fReadDeposits\x12\x1f.bulrush.v1.ReadDepositsRequest\x1a .bulrush.v1.ReadDepositsResponse\x12K\n" +
 	"\n" +
 	"ReadBlocks\x12\x1d.bulrush.v1.ReadBlocksRequest\x1a\x1e.bulrush.v1.ReadBlocksResponse\x12S\n" +
 	"\fStreamBlocks\x12\x1f.bulrush.v1.StreamBlocksRequest\x1a .bulrush.v1.StreamBlocksResponse0\x01\x12N\n" +
@@ -4168,7 +4310,7 @@ func file_bulrush_v1_bulrush_proto_rawDescGZIP() []byte {
 	return file_bulrush_v1_bulrush_proto_rawDescData
 }
 
-var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*Transfer)(nil),                      // 0: bulrush.v1.Transfer
 	(*GetTransferParametersRequest)(nil),  // 1: bulrush.v1.GetTransferParametersRequest
@@ -4199,32 +4341,34 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*Position)(nil),                      // 26: bulrush.v1.Position
 	(*ListAccountTransfersRequest)(nil),   // 27: bulrush.v1.ListAccountTransfersRequest
 	(*ListAccountTransfersResponse)(nil),  // 28: bulrush.v1.ListAccountTransfersResponse
-	(*Block)(nil),                         // 29: bulrush.v1.Block
-	(*BlockRange)(nil),                    // 30: bulrush.v1.BlockRange
-	(*ReadBlocksRequest)(nil),             // 31: bulrush.v1.ReadBlocksRequest
-	(*ReadBlocksResponse)(nil),            // 32: bulrush.v1.ReadBlocksResponse
-	(*StreamBlocksRequest)(nil),           // 33: bulrush.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),          // 34: bulrush.v1.StreamBlocksResponse
-	(*GetCommitChainRequest)(nil),         // 35: bulrush.v1.GetCommitChainRequest
-	(*GetCommitChainResponse)(nil),        // 36: bulrush.v1.GetCommitChainResponse
-	(*StreamCommitChainsRequest)(nil),     // 37: bulrush.v1.StreamCommitChainsRequest
-	(*StreamCommitChainsResponse)(nil),    // 38: bulrush.v1.StreamCommitChainsResponse
-	(*Pruned)(nil),                        // 39: bulrush.v1.Pruned
-	(*GetStatusRequest)(nil),              // 40: bulrush.v1.GetStatusRequest
-	(*CatchUpProgress)(nil),               // 41: bulrush.v1.CatchUpProgress
-	(*GetStatusResponse)(nil),             // 42: bulrush.v1.GetStatusResponse
-	(*ListPeersRequest)(nil),              // 43: bulrush.v1.ListPeersRequest
-	(*Peer)(nil),                          // 44: bulrush.v1.Peer
-	(*ListPeersResponse)(nil),             // 45: bulrush.v1.ListPeersResponse
-	(*ListEvidenceRequest)(nil),           // 46: bulrush.v1.ListEvidenceRequest
-	(*Evidence)(nil),                      // 47: bulrush.v1.Evidence
-	(*ListEvidenceResponse)(nil),          // 48: bulrush.v1.ListEvidenceResponse
-	(*GetGenesisRequest)(nil),             // 49: bulrush.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),            // 50: bulrush.v1.GetGenesisResponse
-	(*RequestFundsRequest)(nil),           // 51: bulrush.v1.RequestFundsRequest
-	(*RequestFundsResponse)(nil),          // 52: bulrush.v1.RequestFundsResponse
-	(*ReadRecordsRequest)(nil),            // 53: bulrush.v1.ReadRecordsRequest
-	(*ReadRecordsResponse)(nil),           // 54: bulrush.v1.ReadRecordsResponse
+	(*ReadDepositsRequest)(nil),           // 29: bulrush.v1.ReadDepositsRequest
+	(*ReadDepositsResponse)(nil),          // 30: bulrush.v1.ReadDepositsResponse
+	(*Block)(nil),                         // 31: bulrush.v1.Block
+	(*BlockRange)(nil),                    // 32: bulrush.v1.BlockRange
+	(*ReadBlocksRequest)(nil),             // 33: bulrush.v1.ReadBlocksRequest
+	(*ReadBlocksResponse)(nil),            // 34: bulrush.v1.ReadBlocksResponse
+	(*StreamBlocksRequest)(nil),           // 35: bulrush.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),          // 36: bulrush.v1.StreamBlocksResponse
+	(*GetCommitChainRequest)(nil),         // 37: bulrush.v1.GetCommitChainRequest
+	(*GetCommitChainResponse)(nil),        // 38: bulrush.v1.GetCommitChainResponse
+	(*StreamCommitChainsRequest)(nil),     // 39: bulrush.v1.StreamCommitChainsRequest
+	(*StreamCommitChainsResponse)(nil),    // 40: bulrush.v1.StreamCommitChainsResponse
+	(*Pruned)(nil),                        // 41: bulrush.v1.Pruned
+	(*GetStatusRequest)(nil),              // 42: bulrush.v1.GetStatusRequest
+	(*CatchUpProgress)(nil),               // 43: bulrush.v1.CatchUpProgress
+	(*GetStatusResponse)(nil),             // 44: bulrush.v1.GetStatusResponse
+	(*ListPeersRequest)(nil),              // 45: bulrush.v1.ListPeersRequest
+	(*Peer)(nil),                          // 46: bulrush.v1.Peer
+	(*ListPeersResponse)(nil),             // 47: bulrush.v1.ListPeersResponse
+	(*ListEvidenceRequest)(nil),           // 48: bulrush.v1.ListEvidenceRequest
+	(*Evidence)(nil),                      // 49: bulrush.v1.Evidence
+	(*ListEvidenceResponse)(nil),          // 50: bulrush.v1.ListEvidenceResponse
+	(*GetGenesisRequest)(nil),             // 51: bulrush.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),            // 52: bulrush.v1.GetGenesisResponse
+	(*RequestFundsRequest)(nil),           // 53: bulrush.v1.RequestFundsRequest
+	(*RequestFundsResponse)(nil),          // 54: bulrush.v1.RequestFundsResponse
+	(*ReadRecordsRequest)(nil),            // 55: bulrush.v1.ReadRecordsRequest
+	(*ReadRecordsResponse)(nil),           // 56: bulrush.v1.ReadRecordsResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	14, // 0: bulrush.v1.GetTransferParametersResponse.commit_chain:type_name -> bulrush.v1.CommitChain
@@ -4245,63 +4389,68 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	26, // 15: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
 	13, // 16: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
 	26, // 17: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
-	12, // 18: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
-	30, // 19: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	29, // 20: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
-	30, // 21: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	29, // 22: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
-	14, // 23: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	14, // 24: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	41, // 25: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
-	44, // 26: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
-	47, // 27: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
-	0,  // 28: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
-	3,  // 29: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	1,  // 30: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
-	4,  // 31: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	6,  // 32: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	6,  // 33: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
-	10, // 34: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	15, // 35: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	18, // 36: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
-	21, // 37: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	23, // 38: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
-	27, // 39: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	31, // 40: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	33, // 41: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	53, // 42: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
-	35, // 43: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	37, // 44: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	40, // 45: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	43, // 46: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	46, // 47: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	49, // 48: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	51, // 49: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	2,  // 50: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
-	5,  // 51: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	9,  // 52: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	9,  // 53: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
-	11, // 54: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	16, // 55: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	20, // 56: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
-	22, // 57: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	25, // 58: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
-	28, // 59: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	32, // 60: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	34, // 61: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	54, // 62: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	36, // 63: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	38, // 64: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	42, // 65: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	45, // 66: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	48, // 67: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	50, // 68: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	52, // 69: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	50, // [50:70] is the sub-list for method output_type
-	30, // [30:50] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	26, // 18: bulrush.v1.ReadDepositsRequest.from:type_name -> bulrush.v1.Position
+	13, // 19: bulrush.v1.ReadDepositsResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	26, // 20: bulrush.v1.ReadDepositsResponse.next:type_name -> bulrush.v1.Position
+	12, // 21: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
+	32, // 22: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	31, // 23: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
+	32, // 24: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	31, // 25: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
+	14, // 26: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	14, // 27: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	43, // 28: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
+	46, // 29: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
+	49, // 30: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
+	0,  // 31: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
+	3,  // 32: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
+	1,  // 33: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
+	4,  // 34: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	6,  // 35: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	6,  // 36: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
+	10, // 37: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	15, // 38: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	18, // 39: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
+	21, // 40: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	23, // 41: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
+	27, // 42: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	29, // 43: bulrush.v1.BulrushService.ReadDeposits:input_type -> bulrush.v1.ReadDepositsRequest
+	33, // 44: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	35, // 45: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	55, // 46: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	37, // 47: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	39, // 48: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	42, // 49: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	45, // 50: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	48, // 51: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	51, // 52: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	53, // 53: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	2,  // 54: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
+	5,  // 55: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	9,  // 56: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	9,  // 57: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
+	11, // 58: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	16, // 59: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	20, // 60: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
+	22, // 61: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	25, // 62: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
+	28, // 63: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	30, // 64: bulrush.v1.BulrushService.ReadDeposits:output_type -> bulrush.v1.ReadDepositsResponse
+	34, // 65: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	36, // 66: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	56, // 67: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	38, // 68: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	40, // 69: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	44, // 70: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	47, // 71: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	50, // 72: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	52, // 73: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	54, // 74: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	54, // [54:75] is the sub-list for method output_type
+	33, // [33:54] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_bulrush_v1_bulrush_proto_init() }
@@ -4317,7 +4466,7 @@ func file_bulrush_v1_bulrush_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulrush_v1_bulrush_proto_rawDesc), len(file_bulrush_v1_bulrush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

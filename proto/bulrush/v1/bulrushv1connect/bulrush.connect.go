@@ -65,6 +65,9 @@ const (
 	// BulrushServiceListAccountTransfersProcedure is the fully-qualified name of the BulrushService's
 	// ListAccountTransfers RPC.
 	BulrushServiceListAccountTransfersProcedure = "/bulrush.v1.BulrushService/ListAccountTransfers"
+	// BulrushServiceReadDepositsProcedure is the fully-qualified name of the BulrushService's
+	// ReadDeposits RPC.
+	BulrushServiceReadDepositsProcedure = "/bulrush.v1.BulrushService/ReadDeposits"
 	// BulrushServiceReadBlocksProcedure is the fully-qualified name of the BulrushService's ReadBlocks
 	// RPC.
 	BulrushServiceReadBlocksProcedure = "/bulrush.v1.BulrushService/ReadBlocks"
@@ -119,6 +122,8 @@ type BulrushServiceClient interface {
 	GetAccountProofs(context.Context, *connect.Request[v1.GetAccountProofsRequest]) (*connect.Response[v1.GetAccountProofsResponse], error)
 	// Lists the transfers of an account, oldest first. Archive nodes only.
 	ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error)
+	// Returns the applied transfers to a set of addresses, oldest first, and waits for one if there is none.
+	ReadDeposits(context.Context, *connect.Request[v1.ReadDepositsRequest]) (*connect.Response[v1.ReadDepositsResponse], error)
 	// Returns one page of finalized blocks.
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
 	// Streams finalized blocks in order.
@@ -212,6 +217,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(bulrushServiceMethods.ByName("ListAccountTransfers")),
 			connect.WithClientOptions(opts...),
 		),
+		readDeposits: connect.NewClient[v1.ReadDepositsRequest, v1.ReadDepositsResponse](
+			httpClient,
+			baseURL+BulrushServiceReadDepositsProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("ReadDeposits")),
+			connect.WithClientOptions(opts...),
+		),
 		readBlocks: connect.NewClient[v1.ReadBlocksRequest, v1.ReadBlocksResponse](
 			httpClient,
 			baseURL+BulrushServiceReadBlocksProcedure,
@@ -287,6 +298,7 @@ type bulrushServiceClient struct {
 	getAccount            *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
 	getAccountProofs      *connect.Client[v1.GetAccountProofsRequest, v1.GetAccountProofsResponse]
 	listAccountTransfers  *connect.Client[v1.ListAccountTransfersRequest, v1.ListAccountTransfersResponse]
+	readDeposits          *connect.Client[v1.ReadDepositsRequest, v1.ReadDepositsResponse]
 	readBlocks            *connect.Client[v1.ReadBlocksRequest, v1.ReadBlocksResponse]
 	streamBlocks          *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	readRecords           *connect.Client[v1.ReadRecordsRequest, v1.ReadRecordsResponse]
@@ -347,6 +359,11 @@ func (c *bulrushServiceClient) GetAccountProofs(ctx context.Context, req *connec
 // ListAccountTransfers calls bulrush.v1.BulrushService.ListAccountTransfers.
 func (c *bulrushServiceClient) ListAccountTransfers(ctx context.Context, req *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error) {
 	return c.listAccountTransfers.CallUnary(ctx, req)
+}
+
+// ReadDeposits calls bulrush.v1.BulrushService.ReadDeposits.
+func (c *bulrushServiceClient) ReadDeposits(ctx context.Context, req *connect.Request[v1.ReadDepositsRequest]) (*connect.Response[v1.ReadDepositsResponse], error) {
+	return c.readDeposits.CallUnary(ctx, req)
 }
 
 // ReadBlocks calls bulrush.v1.BulrushService.ReadBlocks.
@@ -421,6 +438,8 @@ type BulrushServiceHandler interface {
 	GetAccountProofs(context.Context, *connect.Request[v1.GetAccountProofsRequest]) (*connect.Response[v1.GetAccountProofsResponse], error)
 	// Lists the transfers of an account, oldest first. Archive nodes only.
 	ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error)
+	// Returns the applied transfers to a set of addresses, oldest first, and waits for one if there is none.
+	ReadDeposits(context.Context, *connect.Request[v1.ReadDepositsRequest]) (*connect.Response[v1.ReadDepositsResponse], error)
 	// Returns one page of finalized blocks.
 	ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error)
 	// Streams finalized blocks in order.
@@ -510,6 +529,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		connect.WithSchema(bulrushServiceMethods.ByName("ListAccountTransfers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	bulrushServiceReadDepositsHandler := connect.NewUnaryHandler(
+		BulrushServiceReadDepositsProcedure,
+		svc.ReadDeposits,
+		connect.WithSchema(bulrushServiceMethods.ByName("ReadDeposits")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bulrushServiceReadBlocksHandler := connect.NewUnaryHandler(
 		BulrushServiceReadBlocksProcedure,
 		svc.ReadBlocks,
@@ -592,6 +617,8 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 			bulrushServiceGetAccountProofsHandler.ServeHTTP(w, r)
 		case BulrushServiceListAccountTransfersProcedure:
 			bulrushServiceListAccountTransfersHandler.ServeHTTP(w, r)
+		case BulrushServiceReadDepositsProcedure:
+			bulrushServiceReadDepositsHandler.ServeHTTP(w, r)
 		case BulrushServiceReadBlocksProcedure:
 			bulrushServiceReadBlocksHandler.ServeHTTP(w, r)
 		case BulrushServiceStreamBlocksProcedure:
@@ -659,6 +686,10 @@ func (UnimplementedBulrushServiceHandler) GetAccountProofs(context.Context, *con
 
 func (UnimplementedBulrushServiceHandler) ListAccountTransfers(context.Context, *connect.Request[v1.ListAccountTransfersRequest]) (*connect.Response[v1.ListAccountTransfersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ListAccountTransfers is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) ReadDeposits(context.Context, *connect.Request[v1.ReadDepositsRequest]) (*connect.Response[v1.ReadDepositsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ReadDeposits is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) ReadBlocks(context.Context, *connect.Request[v1.ReadBlocksRequest]) (*connect.Response[v1.ReadBlocksResponse], error) {
