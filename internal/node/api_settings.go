@@ -21,8 +21,8 @@ const (
 
 	maxMetricsConnections = 64
 	minAPIConnections     = 16
-	// A validator can have an installed, an unauthenticated and a dialed connection, and a standby.
-	descriptorsPerValidator = 4
+	// A validator can have an installed connection with a datagram socket, an unauthenticated and a dialed connection, and a standby.
+	descriptorsPerValidator = 5
 	// fixedDescriptorCount covers the mesh's further unauthenticated connections and the stores' files.
 	fixedDescriptorCount = 256 + 256
 )

@@ -100,6 +100,7 @@ func (n *node) collectMesh(w *metricWriter) {
 	}
 	writeMetric(w, "p2p_sent_bytes_total", "Frame bytes sent to all peers.", stats.SentBytes)
 	writeMetric(w, "p2p_received_bytes_total", "Frame bytes received from all peers.", stats.ReceivedBytes)
+	writeMetric(w, "p2p_received_datagrams_total", "Authentic UDP datagrams received from validators.", stats.ReceivedDatagramCount)
 	writeMetric(w, "p2p_dropped_sends_total", "Messages dropped for lack of a connection or of queue space.", stats.DroppedSendCount)
 	writeMetric(w, "p2p_pending_connections", "Inbound connections that are not authenticated.", stats.PendingCount)
 	writeFlag(w, "p2p_duplicate_key", "1 if validators report a second process with this node's key.", n.mesh.HasSecondProcess())

@@ -56,8 +56,10 @@ func (r *Replica) sendCoreMessages(output *consensus.Output, hasForwarded bool) 
 	}
 	for _, send := range output.Sends {
 		r.announceDistances(send.Peer)
-		if hasForwarded || !output.MustSync || !r.sendThroughAggregators(send) {
+		if isNewUnit := output.MustSync && send.Message[0] == wire.KindUnits; !isNewUnit {
 			r.sendEncoded(send.Peer, send.Message)
+		} else if hasForwarded || !r.sendThroughAggregators(send) {
+			r.sendRoundMessage(send.Message, send.Peer)
 		}
 	}
 }
@@ -65,7 +67,7 @@ func (r *Replica) sendCoreMessages(output *consensus.Output, hasForwarded bool) 
 // sendThroughAggregators returns false if send must go directly.
 func (r *Replica) sendThroughAggregators(send consensus.Send) bool {
 	groupCount := r.validators.Len() / aggregationGroupSize
-	if send.Message[0] != wire.KindUnits || groupCount < minAggregationGroups || r.now < r.aggregation.directUntil ||
+	if groupCount < minAggregationGroups || r.now < r.aggregation.directUntil ||
 		r.distances.topology[r.self] != nil || !r.hasQuorumMargin() {
 		return false
 	}
@@ -82,7 +84,7 @@ func (r *Replica) sendThroughAggregators(send consensus.Send) bool {
 		if aggregator == r.self {
 			r.handleAggregationMessage(r.self, sealed)
 		} else {
-			r.sendEncoded(aggregator, sealed)
+			r.sendRoundMessage(sealed, aggregator)
 		}
 	}
 	r.aggregation.lastAggregated = send

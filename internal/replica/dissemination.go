@@ -87,7 +87,7 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, failureRat
 		return
 	}
 	for index, relay := range relays {
-		r.sendEncoded(relay, shards[index%len(shards)])
+		r.sendRoundMessage(shards[index%len(shards)], relay)
 	}
 }
 
@@ -157,9 +157,7 @@ func (r *Replica) relayShard(shard *broadcast.Shard, encoded []byte) {
 	}
 	r.counters.ShardsRelayed++
 	r.traffic[leader].RelayedBytes += uint64(len(receivers) * len(encoded))
-	for _, peer := range receivers {
-		r.sendEncoded(peer, encoded)
-	}
+	r.sendRoundMessage(encoded, receivers...)
 }
 
 func (r *Replica) buildBroadcastKey(leader chain.ValidatorIndex, proposal *wire.Proposal) broadcast.Key {

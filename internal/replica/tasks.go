@@ -214,9 +214,7 @@ func (r *Replica) forwardEntries(forward consensus.Forward) (hasSent bool) {
 		return false
 	}
 	encoded := wire.Encode(r.era, &wire.Forward{Entries: entries})
-	for _, leader := range forward.Leaders {
-		r.sendEncoded(leader, encoded)
-	}
+	r.sendRoundMessage(encoded, forward.Leaders...)
 	r.core.HandleForwarded(forward)
 	return true
 }

@@ -66,7 +66,7 @@ func (r *Replica) sendTopUp() {
 	}
 	defer r.endStage(StageForward, r.beginStage())
 	if entries := r.config.Application.CollectTopUp(); entries != nil {
-		r.sendEncoded(state.leader, append([]byte{kindTopUp}, entries...))
+		r.sendRoundMessage(append([]byte{kindTopUp}, entries...), state.leader)
 	}
 }
 

@@ -11,6 +11,7 @@
 //     whether the connection replaces the current one. A second process with
 //     a validator's key gets the slot of an observer instead (standby.go).
 //  3. outbox.go: Send queues a message, and Flush encrypts and writes without blocking.
+//     Messages that tolerate a loss can take a UDP socket instead (datagram_socket.go).
 //  4. reader.go, inbox.go: one goroutine per connection reads within the
 //     peer's budget, and Receive takes the messages of all peers in turn.
 //  5. dialer.go: one goroutine detects dead paths (liveness.go) and starts
@@ -181,7 +182,7 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 		m.timing.probeInterval, m.timing.urgentProbeInterval = observerTiming.probeInterval, observerTiming.urgentProbeInterval
 	}
 	m.table.Store(m.buildTable(config.Network, &peerTable{}, func(index chain.ValidatorIndex) Address { return config.Addresses[index] }))
-	m.outbox = newOutbox(m.getPeers, &m.goroutines)
+	m.outbox = newOutbox(m.getPeers, m.getTime, &m.goroutines)
 	loopSignal := make(chan struct{}, 1)
 	m.Live = newInbox(liveInboxLimit, loopSignal)
 	m.Bulk = newInbox(bulkInboxLimit, loopSignal)

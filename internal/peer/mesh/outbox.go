@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
@@ -45,6 +47,10 @@ type sendState struct {
 	isDiscarded bool
 	// hasWritten is true if the connection has been scheduled since the last takeWriteFlag.
 	hasWritten bool
+	// hasStreamData is true if anything but messages of transport.LaneDatagram has been queued since isScheduled was false.
+	hasStreamData bool
+	// datagrams is nil if the connection has no such socket. It may be read without the mutex.
+	datagrams atomic.Pointer[datagramSocket]
 }
 
 // isBulkDue reports whether the next frame must be a bulk chunk. A live message is one frame, so none may be partly written.
@@ -112,6 +118,7 @@ type outbox struct {
 	getPeers   func() []*peer
 	goroutines *sync.WaitGroup
 	signal     chan struct{}
+	getTime    func() time.Duration
 
 	mutex     sync.Mutex
 	scheduled queue[*connection]
@@ -120,8 +127,8 @@ type outbox struct {
 	messageCount uint64
 }
 
-func newOutbox(getPeers func() []*peer, goroutines *sync.WaitGroup) *outbox {
-	created := &outbox{getPeers: getPeers, goroutines: goroutines, signal: make(chan struct{}, 1)}
+func newOutbox(getPeers func() []*peer, getTime func() time.Duration, goroutines *sync.WaitGroup) *outbox {
+	created := &outbox{getPeers: getPeers, getTime: getTime, goroutines: goroutines, signal: make(chan struct{}, 1)}
 	for lane := range created.memory {
 		created.memory[lane].referenceCounts = map[sliceKey]int{}
 	}
@@ -132,6 +139,10 @@ func newOutbox(getPeers func() []*peer, goroutines *sync.WaitGroup) *outbox {
 func (o *outbox) enqueueMessage(link *connection, lane transport.Lane, message []byte) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	isStreamData := lane != transport.LaneDatagram
+	if !isStreamData {
+		lane = transport.LaneLive
+	}
 	target := &link.lanes[lane]
 	if link.isDiscarded || target.bytes+len(message) > maxPeerSendBytes {
 		return false
@@ -142,7 +153,7 @@ func (o *outbox) enqueueMessage(link *connection, lane transport.Lane, message [
 	o.memory[lane].addReferences(message, 1)
 	for o.memory[lane].bytes > maxTotalSendBytes && o.shedBacklog(lane) {
 	}
-	o.scheduleConnection(link)
+	o.scheduleConnection(link, isStreamData)
 	return true
 }
 
@@ -151,10 +162,11 @@ func (o *outbox) enqueueControl(link *connection, kind frameType) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	link.pendingControls |= 1 << kind
-	o.scheduleConnection(link)
+	o.scheduleConnection(link, true)
 }
 
-func (o *outbox) scheduleConnection(link *connection) {
+func (o *outbox) scheduleConnection(link *connection, isStreamData bool) {
+	link.hasStreamData = isStreamData || link.isScheduled && link.hasStreamData
 	if !link.isScheduled {
 		link.isScheduled, link.hasWritten = true, true
 		o.scheduled.pushBack(link)
@@ -256,6 +268,9 @@ func (o *outbox) flushConnections() {
 		}
 		link := o.scheduled.popFront()
 		o.mutex.Unlock()
+		if o.trySendDatagram(link) {
+			continue
+		}
 		if err := o.writeNonblocking(link); err != nil {
 			link.cancel(err)
 		}

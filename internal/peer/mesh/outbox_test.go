@@ -22,7 +22,7 @@ func TestUnreadBacklogsDoNotEvictALargerNewMessage(t *testing.T) {
 		for range stalledCount + 1 {
 			peers = append(peers, newDetachedConnection(t, true).peer)
 		}
-		queues := newOutbox(func() []*peer { return peers }, nil)
+		queues := newOutbox(func() []*peer { return peers }, nil, nil)
 		for peers[1].droppedSendCount.Load() == 0 {
 			for _, stalled := range peers[1:] {
 				queues.enqueueMessage(stalled.connection.Load(), lane, make([]byte, 8<<10))

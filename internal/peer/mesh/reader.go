@@ -38,6 +38,9 @@ type incomingMessage struct {
 var readBufferPool = sync.Pool{New: func() any { return new([maxUnpooledSize]byte) }}
 
 func (m *Mesh) runReader(link *connection) {
+	if err := m.startDatagrams(link); err != nil {
+		m.config.Logger.Debug("connection has no datagram socket", "peer", link.peer.id, "cause", err)
+	}
 	reader := frameReader{mesh: m, link: link, source: link.tls}
 	err := reader.readFrames()
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

@@ -3,12 +3,16 @@
 package mesh
 
 import (
+	"errors"
+	"net"
 	"syscall"
 	"time"
 )
 
 // Outside Linux, probes alone detect dead connections, and a live message may
-// wait behind the bulk data in the kernel's send buffer.
+// wait behind the bulk data in the kernel's send buffer. All messages take the TCP connection.
+
+func dialDatagrams(*socket) (*net.UDPConn, int, error) { return nil, 0, errors.ErrUnsupported }
 
 func setSocketOptions(_, _ string, _ syscall.RawConn) error { return nil }
 

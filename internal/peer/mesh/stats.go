@@ -10,7 +10,7 @@ import (
 )
 
 type counters struct {
-	acceptedCount, rejectedCount, failedDialCount, handshakeCount, probeCount atomic.Uint64
+	acceptedCount, rejectedCount, failedDialCount, handshakeCount, probeCount, receivedDatagramCount atomic.Uint64
 }
 
 // Stats describes a Mesh as a whole. Arrays are indexed by transport.Lane.
@@ -25,6 +25,7 @@ type Stats struct {
 	// AcceptedCount counts inbound connections, and RejectedCount those that were never installed.
 	AcceptedCount, RejectedCount                uint64
 	FailedDialCount, HandshakeCount, ProbeCount uint64
+	ReceivedDatagramCount                       uint64
 }
 
 // PeerStats describes one validator or observer.
@@ -69,6 +70,7 @@ func (m *Mesh) GetStats() Stats {
 		PendingCount: m.admission.getPendingCount(), AcceptedCount: m.counters.acceptedCount.Load(),
 		RejectedCount: m.counters.rejectedCount.Load(), FailedDialCount: m.counters.failedDialCount.Load(),
 		HandshakeCount: m.counters.handshakeCount.Load(), ProbeCount: m.counters.probeCount.Load(),
+		ReceivedDatagramCount: m.counters.receivedDatagramCount.Load(),
 	}
 	for _, source := range m.getPeers() {
 		stats.SentBytes += source.sentBytes.Load()

@@ -11,7 +11,8 @@ func WriteDescriptor(descriptor uintptr, data []byte) (int, error) {
 	return transferBytes(unix.SYS_WRITE, descriptor, data)
 }
 
-func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+// ReadDescriptor makes one read from a non-blocking socket. buffer must not be empty.
+func ReadDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return transferBytes(unix.SYS_READ, descriptor, buffer)
 }
 

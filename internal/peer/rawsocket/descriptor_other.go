@@ -9,6 +9,7 @@ func WriteDescriptor(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
 
-func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+// ReadDescriptor makes one read from a non-blocking socket. buffer must not be empty.
+func ReadDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)
 }

@@ -45,7 +45,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	var callErr error
 	pollErr := c.rawConn.Read(func(descriptor uintptr) bool {
 		for {
-			count, callErr = readDescriptor(descriptor, buffer)
+			count, callErr = ReadDescriptor(descriptor, buffer)
 			if !errors.Is(callErr, syscall.EINTR) {
 				return !errors.Is(callErr, syscall.EAGAIN)
 			}

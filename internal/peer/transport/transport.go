@@ -15,7 +15,7 @@ type PeerID uint32
 // FirstObserverID is the lowest PeerID that a transport gives an observer, so the validator set can grow without changing any.
 const FirstObserverID PeerID = chain.MaxValidators
 
-// Lane is a priority class. Messages of one lane to one peer stay in order.
+// Lane is a priority class. Except on LaneDatagram, messages of one lane to one peer stay in order.
 type Lane uint8
 
 const (
@@ -23,6 +23,8 @@ const (
 	LaneLive Lane = iota
 	// LaneBulk carries catch-up traffic.
 	LaneBulk
+	// LaneDatagram is LaneLive for a message that is not worth a retransmission. It may be lost or reordered on a working connection.
+	LaneDatagram
 )
 
 // MaxMessageSize limits one message on either lane.

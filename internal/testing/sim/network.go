@@ -68,6 +68,11 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	traffic.MessageCount++
 	traffic.ByteCount += uint64(len(message))
 	e.chargeSend(receiver.id, len(message))
+	if lane == transport.LaneDatagram {
+		if lane = transport.LaneLive; run.dropsDatagram != nil && run.dropsDatagram(e.node, receiver) {
+			return
+		}
+	}
 	// Live messages wait only for live messages; bulk messages wait for both lanes.
 	start := max(e.getCompletionTime()+e.sendDelay, e.uplinkFreeAt[transport.LaneLive], e.uplinkFreeAt[lane])
 	e.uplinkFreeAt[lane] = start + time.Duration(int64(len(message)+framingBytes)*int64(time.Second)/e.spec.Bandwidth)

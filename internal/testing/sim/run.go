@@ -60,6 +60,8 @@ type run struct {
 
 	// dropsMessage, if set, is called for each message that is sent on an open connection.
 	dropsMessage func(sender, receiver *node, message []byte) bool
+	// dropsDatagram, if set, does the same for the messages of transport.LaneDatagram only.
+	dropsDatagram func(sender, receiver *node) bool
 
 	lastFinalityTime              time.Duration
 	lastConnectionID, lastTimerID uint32

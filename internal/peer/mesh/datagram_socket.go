@@ -1,0 +1,164 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/rawsocket"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// unusableDatagramPause follows a datagram that is forged, repeated or beyond the peer's budget. It bounds the
+// cost of a flood, since the kernel drops what exceeds the socket's buffer meanwhile.
+const unusableDatagramPause = 100 * time.Millisecond
+
+var datagramBufferPool = sync.Pool{New: func() any { return new([maxDatagramSize]byte) }}
+
+// datagramSocket carries transport.LaneDatagram between two validators. It saves TCP's acknowledgments, which
+// are half of all packets (journal/decisions/datagrams.md).
+//
+// It has the addresses and port numbers of its TCP connection, so it needs no negotiation, and each peer fills
+// only a kernel buffer of its own. Where a firewall, a proxy or address translation prevents that, no probe
+// is acknowledged, and the messages take the TCP connection.
+type datagramSocket struct {
+	*datagramSession
+	rawConn syscall.RawConn
+	// maxSize is the largest datagram that fits in one packet.
+	maxSize int
+}
+
+// startDatagrams opens the datagram socket of link, if that connects two validators directly.
+func (m *Mesh) startDatagrams(link *connection) error {
+	if !link.peer.isValidator || m.isObserver() || link.socket.rawConn == nil {
+		return nil
+	}
+	state := link.tls.ConnectionState()
+	key, err := state.ExportKeyingMaterial("EXPORTER-bulrush-datagrams", nil, datagramKeySize)
+	if err != nil {
+		return err
+	}
+	session, err := newDatagramSession(key, link.isOutbound)
+	if err != nil {
+		return err
+	}
+	conn, maxSize, err := dialDatagrams(link.socket)
+	if err != nil {
+		return err
+	}
+	rawConn, _ := conn.SyscallConn() // It fails only for a nil connection.
+	socket := &datagramSocket{session, rawConn, maxSize}
+	link.datagrams.Store(socket)
+	context.AfterFunc(link.ctx, func() { _ = conn.Close() })
+	m.goroutines.Go(func() {
+		if err := m.readDatagrams(link, socket); errors.Is(err, errProtocol) {
+			m.Penalize(link.peer.id, err)
+		}
+	})
+	return nil
+}
+
+// sendDatagram ignores a failure, which is a loss.
+func (s *datagramSocket) sendDatagram(link *connection, now time.Duration, messages [][]byte) {
+	buffer := datagramBufferPool.Get().(*[maxDatagramSize]byte)
+	defer datagramBufferPool.Put(buffer)
+	datagram := s.sealDatagram(buffer[:], now, messages)
+	link.peer.sentBytes.Add(uint64(len(datagram)))
+	_ = s.rawConn.Write(func(descriptor uintptr) bool {
+		_, _ = rawsocket.WriteDescriptor(descriptor, datagram)
+		return true
+	})
+}
+
+// readDatagrams returns when link has ended, or its peer has violated the protocol.
+func (m *Mesh) readDatagrams(link *connection, socket *datagramSocket) error {
+	var content *datagramContent
+	var size int
+	var openErr error
+	// A waiting reader holds no buffer.
+	readDatagram := func(descriptor uintptr) bool {
+		buffer := datagramBufferPool.Get().(*[maxDatagramSize]byte)
+		defer datagramBufferPool.Put(buffer)
+		var err error
+		// The other errors report ICMP messages, and count as unusable datagrams.
+		if size, err = rawsocket.ReadDescriptor(descriptor, buffer[:]); errors.Is(err, syscall.EAGAIN) {
+			return false
+		}
+		content, openErr = socket.openDatagram(m.getTime(), buffer[:max(size, 0)])
+		return true
+	}
+	for {
+		if err := errors.Join(socket.rawConn.Read(readDatagram), openErr); err != nil {
+			return err
+		}
+		if content == nil || !m.deliverDatagram(link, socket, content, size) {
+			select {
+			case <-time.After(unusableDatagramPause):
+			case <-link.ctx.Done():
+				return net.ErrClosed
+			}
+		}
+	}
+}
+
+// deliverDatagram drops content, and returns false, while the peer is paused or over its budget.
+func (m *Mesh) deliverDatagram(link *connection, socket *datagramSocket, content *datagramContent, size int) bool {
+	now, budget := m.getTime(), link.peer.budget
+	if now < time.Duration(budget.pausedUntil.Load()) || !budget.tryCharge(m.startTime.Add(now), max(len(content.messages), 1), size) {
+		return false
+	}
+	link.peer.receivedBytes.Add(uint64(size))
+	m.counters.receivedDatagramCount.Add(1)
+	reader := frameReader{mesh: m, link: link}
+	for _, message := range content.messages {
+		reader.deliverMessage(transport.LaneLive, m.Live, incomingMessage{data: message})
+	}
+	if content.requestsAcknowledgment {
+		socket.sendDatagram(link, now, nil)
+	}
+	return true
+}
+
+// trySendDatagram sends all that is queued for link as one datagram, if that is allowed and fits.
+func (o *outbox) trySendDatagram(link *connection) bool {
+	socket := link.datagrams.Load()
+	if socket == nil {
+		return false
+	}
+	now := o.getTime()
+	messages, isProbeDue := o.takeDatagramMessages(link, socket, now)
+	if len(messages) != 0 || isProbeDue {
+		socket.sendDatagram(link, now, messages)
+	}
+	return len(messages) != 0
+}
+
+// takeDatagramMessages unschedules link if it returns any message.
+func (o *outbox) takeDatagramMessages(link *connection, socket *datagramSocket, now time.Duration) (messages [][]byte, isProbeDue bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	live := &link.lanes[transport.LaneLive]
+	count := live.messages.length
+	size := datagramOverhead + live.bytes + count*(maxLengthPrefixSize-queueEntrySize)
+	if link.hasStreamData || count == 0 || count > maxDatagramMessages || size > socket.maxSize {
+		return nil, false
+	}
+	if isConfirmed, isProbeDue := socket.checkPath(now); !isConfirmed {
+		return nil, isProbeDue
+	}
+	for range count {
+		message := live.messages.popFront().data
+		o.releaseMessage(link, transport.LaneLive, message)
+		messages = append(messages, message)
+	}
+	link.isScheduled = false
+	return messages, false
+}
+
+// tryCharge is chargeFrame for messageCount messages of a validator, without the wait.
+func (b *peerBudget) tryCharge(now time.Time, messageCount, size int) bool {
+	return b.own.messages.AllowN(now, messageCount) && (b.own.bytes.AllowN(now, size) || b.reserve.tryTake(now, size))
+}
