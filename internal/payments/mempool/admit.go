@@ -238,7 +238,7 @@ func (a *admission) checkFields(index int) api.Reason {
 // hasSpace reports whether the connection and a sender with senderCount entries are below their share of the capacity.
 func (a *admission) hasSpace(senderCount int) bool {
 	pool := a.pool
-	freeCount := pool.congestion.getCapacity() - (len(pool.queue) - pool.overdraftCount) - a.plannedCount
+	freeCount := pool.congestion.capacity - (len(pool.queue) - pool.overdraftCount) - a.plannedCount
 	return max(pool.countByConnection[a.ConnectionID]+a.plannedCount, senderCount) < shareFactor*freeCount
 }
 

@@ -122,9 +122,9 @@ func TestBlockSpaceIsSharedAmongForwardersAndSenders(t *testing.T) {
 	for _, included := range c.proposeHonestly().GetEntries() {
 		countBySender[included.Sender]++
 	}
-	// A block holds 118 transfers. Each of the 3 forwarders has 17 reserved; the rest follows
+	// A block holds 118 transfers. Each of the 3 forwarders has 17 reserved; the block follows
 	// the backlogs: 156 that the inbox kept, and 300.
-	for sender, expected := range map[int]int{1: 44, 2: 34, 3: 34, 4: 5} {
+	for sender, expected := range map[int]int{1: 39, 2: 37, 3: 37, 4: 5} {
 		if count := countBySender[pooltest.GetAddress(sender)]; count < expected-1 || count > expected+1 {
 			t.Errorf("sender %d has %d transfers in the block, expected about %d", sender, count, expected)
 		}

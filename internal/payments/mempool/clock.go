@@ -21,14 +21,19 @@ type blockClock struct {
 }
 
 func (c *blockClock) recordBlock(blockTime chain.Timestamp) {
-	pushHistory(&c.intervals, blockTime.Sub(c.executedTime))
+	pushHistory(c.intervals[:], blockTime.Sub(c.executedTime))
 	c.executedTime = blockTime
 }
 
-// predictTime returns a late estimate for the block that follows unexecutedCount others.
-// It uses the second longest recent interval, so one leader timeout does not move it.
-func (c *blockClock) predictTime(unexecutedCount int) chain.Timestamp {
-	intervals, maxMargin := c.intervals, time.Duration(c.windowSeconds)*time.Second/maxMarginDivisor
+// getInterval returns the second longest recent interval, so one leader timeout does not move it.
+func (c *blockClock) getInterval() time.Duration {
+	intervals := c.intervals
 	slices.Sort(intervals[:])
-	return c.executedTime.Add(min(min(intervals[historyBlocks-2], maxMargin)*time.Duration(unexecutedCount+2), maxMargin))
+	return intervals[historyBlocks-2]
+}
+
+// predictTime returns a late estimate for the block that follows unexecutedCount others.
+func (c *blockClock) predictTime(unexecutedCount int) chain.Timestamp {
+	maxMargin := time.Duration(c.windowSeconds) * time.Second / maxMarginDivisor
+	return c.executedTime.Add(min(min(c.getInterval(), maxMargin)*time.Duration(unexecutedCount+2), maxMargin))
 }

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -14,18 +15,20 @@ const (
 	maxForwardLimit = 8192
 	// maxOmittedCount limits the backlog that a batch states.
 	maxOmittedCount = maxForwardLimit + maxForwardLimit/2
-	// historyBlocks is the number of recent blocks that set the forward limit.
+	// historyBlocks is the number of recent blocks that set the limits.
 	historyBlocks = 4
-	// capacityRounds is the number of full batches that the pool holds, including
-	// the two or three that are in unexecuted blocks.
-	capacityRounds = 5
-	minCapacity    = 256
-	// While blocks have max_payload_bytes, minSaturatedCapacity replaces minCapacity,
-	// which in a large network is many times a node's share of a block.
-	minSaturatedCapacity = 32
+	// A pool holds its share of the unexecuted payloads, up to maxPipelineDepth, and of waitingBlocks
+	// further blocks. If blocks are frequent, it holds what they have taken from it in minHoldTime.
+	maxPipelineDepth = 4
+	waitingBlocks    = 3
+	minHoldTime      = time.Second
+	// In an idle network a pool also holds headroomBlocks whole blocks. None is left at saturatedFill.
+	headroomBlocks = 4
+	saturatedFill  = 0.85
+	minCapacity    = 32
 	// backlogRounds is the number of batches in which a pool forwards a backlog of up to one block.
 	backlogRounds = 3
-	// maxSilentLeaders is the number of consecutive timeouts beyond which batches get no headroom.
+	// maxSilentLeaders is the number of consecutive timeouts beyond which there is no headroom.
 	maxSilentLeaders = 2
 )
 
@@ -33,74 +36,71 @@ func estimateBlockCapacity(network *chain.Network) int {
 	return int(network.Parameters.MaxPayloadBytes) / typicalEntryBytes
 }
 
-// congestion sizes this node's payloads, batches and pool from recent blocks and
-// leader timeouts, with no extra messages. A block is full at the size of the
-// payloadWindow. The forward limit is the sum of two terms:
+// congestion sizes this node's payloads, batches and pool, with no extra messages. A block is
+// full at the size of the payloadWindow. The last two limits are sums of two terms:
 //
-//  1. 1.5 times this node's share of a full block: its fraction of the recent
-//     blocks, and at least an equal share. These terms of all nodes add up to
-//     about 1.5 blocks, however the load is spread.
-//  2. A full block times (1 - fill)^4. It lets one node use an idle network at once
-//     and vanishes as blocks fill or timeouts repeat. Fill is that of the second
-//     fullest recent block, so one stuffed or empty block does not move it.
+//  1. A multiple of the node's share of a full block: its fraction of the recent blocks, and at least an
+//     equal share. The shares add up to about one block, so they bound the wait however the load is spread.
+//  2. Headroom, with which one node can use an idle network at once. It vanishes as blocks fill or timeouts repeat.
 type congestion struct {
 	validatorCount int
 	window         payloadWindow
-	// payloadSizes and removedCounts describe the last executed blocks, oldest first.
-	payloadSizes, removedCounts [historyBlocks]int
-	// updateLimits sets payloadLimit, in bytes, and forwardLimit, in transfers.
-	payloadLimit, forwardLimit int
-	minCapacity                int
+	// These describe the last executed blocks, oldest first. windowSizes has the window before each.
+	removedCounts, windowSizes [historyBlocks]int
+	// blockInterval is the typical time between them.
+	blockInterval time.Duration
+	// updateLimits sets payloadLimit, in bytes, and the others in transfers. capacity does not apply to overdrafts.
+	payloadLimit, forwardLimit, capacity int
 	// recentCount is about the number of transfers in the second fullest recent block.
 	recentCount int
 }
 
 func newCongestion(network *chain.Network) congestion {
 	c := congestion{validatorCount: network.Validators.Len(), window: newPayloadWindow(int(network.Parameters.MaxPayloadBytes))}
+	for index := range historyBlocks {
+		c.windowSizes[index] = c.window.getSize()
+	}
 	c.updateLimits(nil)
 	return c
 }
 
-func pushHistory[Value any](history *[historyBlocks]Value, value Value) {
-	copy(history[:], history[1:])
-	history[historyBlocks-1] = value
-}
-
-// recordBlock records an executed block that removed removedCount transfers from this pool.
-func (c *congestion) recordBlock(payloadSize, removedCount int) {
-	pushHistory(&c.payloadSizes, payloadSize)
-	pushHistory(&c.removedCounts, removedCount)
-	c.window.recordBlock()
+// recordBlock records the block that clock has just recorded, which removed removedCount transfers from this pool.
+func (c *congestion) recordBlock(payloadSize, removedCount int, clock *blockClock) {
+	pushHistory(c.removedCounts[:], removedCount)
+	pushHistory(c.windowSizes[:], c.window.getSize())
+	c.blockInterval = clock.getInterval()
+	c.window.recordBlock(payloadSize, clock.intervals[historyBlocks-1])
 }
 
 func (c *congestion) updateLimits(unexecuted []application.Payload) {
-	sizes := c.payloadSizes
+	c.payloadLimit = c.window.getSize()
+	blockCapacity, sizes := c.payloadLimit/typicalEntryBytes, c.window.payloadSizes
+	var removedCount, executedBytes int
+	for index, size := range sizes {
+		removedCount, executedBytes = removedCount+c.removedCounts[index], executedBytes+size
+	}
+	share := max(1+blockCapacity/c.validatorCount, removedCount*c.payloadLimit/max(1, executedBytes))
+
 	for _, payload := range unexecuted {
-		pushHistory(&sizes, len(payload.GetBytes()))
+		pushHistory(sizes[:], len(payload.GetBytes()))
 	}
+	lastSize := sizes[historyBlocks-1]
 	slices.Sort(sizes[:])
-	recentBytes := sizes[historyBlocks-2]
-	c.recentCount = recentBytes / typicalEntryBytes
-	c.payloadLimit = c.window.getSize(sizes[historyBlocks-1])
-	c.minCapacity = minCapacity
-	if recentBytes > c.window.maxBytes*9/10 && c.window.timeoutCount == 0 {
-		c.minCapacity = minSaturatedCapacity
-	}
-	blockCapacity := c.payloadLimit / typicalEntryBytes
-	free := max(0, 1-float64(recentBytes)/float64(c.payloadLimit))
+	c.recentCount = sizes[historyBlocks-2] / typicalEntryBytes
+	// The recent blocks were built under earlier windows. One stuffed block ends the headroom for one round only.
+	fill := float64(max(lastSize, sizes[historyBlocks-2])) / float64(min(c.payloadLimit, slices.Min(c.windowSizes[:])))
+	free := max(0, 1-fill/saturatedFill)
 	if c.window.timeoutCount > maxSilentLeaders {
 		free = 0
 	}
-	// A busy sender that moves to this node has no share of recent blocks yet, so their free space is admitted too.
-	if c.minCapacity == minCapacity {
-		c.minCapacity = max(minCapacity, int(float64(blockCapacity)*free))
+	headroom := int(float64(blockCapacity) * free * free)
+
+	heldCount := share * (min(len(unexecuted), maxPipelineDepth) + waitingBlocks)
+	if c.blockInterval > 0 {
+		heldCount = max(heldCount, int(time.Duration(removedCount)*minHoldTime/(historyBlocks*c.blockInterval)))
 	}
-	var removedCount, payloadSize int
-	for index := range historyBlocks {
-		removedCount, payloadSize = removedCount+c.removedCounts[index], payloadSize+c.payloadSizes[index]
-	}
-	share := max(1+blockCapacity/c.validatorCount, removedCount*c.payloadLimit/max(1, payloadSize))
-	c.forwardLimit = min(maxForwardLimit, blockCapacity, share+(share+1)/2+int(float64(blockCapacity)*free*free*free*free))
+	c.capacity = max(minCapacity, heldCount+headroomBlocks*headroom)
+	c.forwardLimit = min(maxForwardLimit, blockCapacity, share+(share+3)/4+headroom)
 }
 
 // getBatchLimit returns the limit on the transfers in a batch, of backlogCount that no block has. A pool
@@ -109,9 +109,5 @@ func (c *congestion) getBatchLimit(backlogCount int) int {
 	if c.window.timeoutCount > maxSilentLeaders {
 		return c.forwardLimit
 	}
-	return max(c.forwardLimit, min(backlogCount/backlogRounds, c.payloadLimit/typicalEntryBytes/backlogRounds,
-		maxForwardLimit))
+	return max(c.forwardLimit, min(backlogCount/backlogRounds, c.payloadLimit/typicalEntryBytes/backlogRounds, maxForwardLimit))
 }
-
-// getCapacity returns the limit on the queued transfers that are no overdrafts.
-func (c *congestion) getCapacity() int { return max(c.minCapacity, capacityRounds*c.forwardLimit) }

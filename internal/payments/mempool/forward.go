@@ -19,8 +19,11 @@ func (p *Pool) CollectForward(unexecuted []application.Payload) []byte {
 func (p *Pool) NoteLeaderTimeout() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.congestion.window.recordTimeout(p.congestion.payloadLimit)
+	p.congestion.window.recordTimeout()
 }
+
+// GetPayloadWindow returns the limit on the bytes of a block that this node builds, with all its parts.
+func (p *Pool) GetPayloadWindow() int { return p.congestion.window.getSize() }
 
 // collectEntries returns the first of the queued transfers that the block after unexecuted can order, and the number
 // of the others. It searches unexecuted at each call, so the transfers of an orphaned block are offered again.

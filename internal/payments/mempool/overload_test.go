@@ -2,74 +2,50 @@ package mempool
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
-
-	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 )
-
-// runOverload starts m's load on an idle network. A client abandons a refused transfer. It
-// returns the sorted delays of the accepted transfers, of which a pending one counts with its age, and the throughput.
-func (m burstModel) runOverload(tb testing.TB) (delays []time.Duration, orderedPerSecond float64) {
-	network := pooltest.NewNetwork(tb, m.validatorCount)
-	network.Parameters.MaxPayloadBytes = uint32(m.blockCapacity * typicalEntryBytes)
-	c, traffic := newCluster(tb, network, m.accountCount), pooltest.NewTraffic(m.accountCount)
-	arrivalByID, arrivedCount := map[chain.Hash]time.Duration{}, 0
-	delays = m.runRounds(c.noteLeaderTimeout, func(now time.Duration) (arrivals []time.Duration) {
-		for ; m.getArrivalTime(arrivedCount) < now; arrivedCount++ {
-			offered := traffic.GenerateTransfers(1)[0]
-			offered.Amount = 1
-			decision := c.submitTransfers(m.getEntryNode(offered.Sender), 1, pooltest.SignTransfer(offered))[0]
-			if decision.Verdict == VerdictQueued {
-				arrivalByID[decision.ID] = m.getArrivalTime(arrivedCount)
-			}
-		}
-		payload := c.proposeHonestly()
-		c.appendBlock(payload)
-		for _, included := range payload.GetEntries() {
-			arrivals = append(arrivals, arrivalByID[included.ID])
-			delete(arrivalByID, included.ID)
-		}
-		return arrivals
-	})
-	end := m.getArrivalTime(arrivedCount)
-	orderedPerSecond = float64(len(delays)) / end.Seconds()
-	for _, at := range arrivalByID {
-		delays = append(delays, end-at)
-	}
-	slices.Sort(delays)
-	return delays, orderedPerSecond
-}
 
 func TestAcceptedTransferHasABoundedWaitInASuddenOverload(t *testing.T) {
 	const roundTime, capacityPerSecond = 100 * time.Millisecond, 6000
-	delays, orderedPerSecond := burstModel{
+	result := loadModel{
 		validatorCount: 30, accountCount: 100_000, blockCapacity: 600, transfersPerSecond: 4 * capacityPerSecond,
-		roundCount: 60,
-		roundTime:  roundTime, silentPeriod: 1 << 30,
-	}.runOverload(t)
-	p99, longest := getPercentile(delays, 99)/roundTime, getPercentile(delays, 100)/roundTime
-	t.Logf("p99 %d rounds, longest %d rounds, %.0f transfers/s", p99, longest, orderedPerSecond)
-	if p99 > 12 || longest > 30 || orderedPerSecond < capacityPerSecond*0.95 {
-		t.Error("expected a p99 of at most 12 rounds, at most 30 rounds, and full blocks")
+		abandonsRefused: true, duration: 60 * roundTime, roundTime: roundTime,
+	}.runPools(t)
+	p99, longest := getPercentile(result.delays, 99), getPercentile(result.delays, 100)
+	t.Logf("p99 %s, longest %s, %.0f transfers/s", p99, longest, result.orderedPerSecond)
+	if p99 > 13*roundTime || longest > 30*roundTime || result.orderedPerSecond < capacityPerSecond*0.95 {
+		t.Error("expected a p99 of at most 13 rounds, at most 30 rounds, and full blocks")
 	}
 }
 
-// BenchmarkOverload reports the queueing delay of the accepted part of 60,000 transfers/s on
-// 300 pools, in virtual time.
+// A block of max_payload_bytes would take 2 s here.
+func TestGoodputAndWaitStayFlatUnderOverload(t *testing.T) {
+	const transferTime, capacityPerSecond = 100 * time.Microsecond, 8750
+	for _, loadPercent := range []int{100, 130, 400} {
+		t.Run(fmt.Sprint(loadPercent, "%"), func(t *testing.T) {
+			t.Parallel()
+			result := loadModel{
+				validatorCount: 60, entryNodeCount: 32, accountCount: 100_000, blockCapacity: 20_000, abandonsRefused: true,
+				warmupPerSecond: 2000, transfersPerSecond: capacityPerSecond * loadPercent / 100, duration: 15 * time.Second,
+				roundTime: 50 * time.Millisecond, transferTime: transferTime,
+			}.runPools(t)
+			p99, longestRound := getPercentile(result.delays, 99), getPercentile(result.rounds, 100)
+			t.Logf("p99 %s, longest round %s, %.0f transfers/s, %.2f forwards per transfer", p99, longestRound, result.orderedPerSecond, result.forwardsPerTransfer)
+			if p99 > 3*time.Second || longestRound > targetBlockInterval*5/4 || result.orderedPerSecond < capacityPerSecond*0.95 || result.forwardsPerTransfer > 1.4 {
+				t.Errorf("expected a p99 of at most 3 s, rounds of about %s, %d transfers/s and at most 1.4 forwards", targetBlockInterval, capacityPerSecond)
+			}
+		})
+	}
+}
+
+// BenchmarkOverload reports the delay of the accepted part of 60,000 transfers/s, in virtual time.
 func BenchmarkOverload(b *testing.B) {
-	for _, transferTime := range []time.Duration{20 * time.Microsecond, 45 * time.Microsecond} {
+	for _, transferTime := range []time.Duration{20 * time.Microsecond, 42 * time.Microsecond, 75 * time.Microsecond} {
 		b.Run(fmt.Sprintf("transfer=%s", transferTime), func(b *testing.B) {
-			delays, orderedPerSecond := burstModel{
-				validatorCount: 300, accountCount: 1_000_000, blockCapacity: 8192, transfersPerSecond: 60_000, roundCount: 80,
-				roundTime: 45 * time.Millisecond, transferTime: transferTime, silentPeriod: 20, silentTime: 400 * time.Millisecond,
-			}.runOverload(b)
-			b.ReportMetric(getPercentile(delays, 50).Seconds(), "p50-s")
-			b.ReportMetric(getPercentile(delays, 99).Seconds(), "p99-s")
-			b.ReportMetric(getPercentile(delays, 100).Seconds(), "max-s")
-			b.ReportMetric(orderedPerSecond, "ordered/s")
+			model := newTestbedModel(60_000, transferTime)
+			model.entryNodeCount, model.abandonsRefused, model.silentPeriod = 256, true, 0
+			model.runPools(b).reportMetrics(b)
 		})
 	}
 }

@@ -151,7 +151,7 @@ func (p *Pool) GetStats() Stats {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	stats := p.stats
-	stats.QueuedCount, stats.Capacity = len(p.queue), p.congestion.getCapacity()
+	stats.QueuedCount, stats.Capacity = len(p.queue), p.congestion.capacity
 	stats.ForwardLimit, stats.PayloadLimit = p.congestion.forwardLimit, p.congestion.payloadLimit
 	stats.InboxCount, stats.InvalidBatchesTotal = int(p.inbox.count.Load()), p.inbox.invalidBatchesTotal.Load()
 	stats.CandidatesTotal = p.inbox.readTotal.Load()

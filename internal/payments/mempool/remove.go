@@ -57,7 +57,7 @@ func (p *Pool) RemoveExecuted(commit *chain.Commit, payload *ledger.Payload, out
 		}
 		orderedCount++
 	}
-	p.congestion.recordBlock(len(payload.GetBytes()), len(removals))
+	p.congestion.recordBlock(len(payload.GetBytes()), len(removals), &p.clock)
 	return p.removeUnfunded(p.removeExpired(removals))
 }
 

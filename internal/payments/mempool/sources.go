@@ -60,8 +60,8 @@ func (s *source) readCandidate(read *candidate) bool {
 }
 
 // sourceReader reads the sources in order of priority. Step 0 of that order is each
-// source's reserved share of the block. Each further step is the same fraction of the rest
-// of every source's weight, so all backlogs take equally long. The last step is all that is left.
+// source's reserved share of the block. Each further step ends at the same fraction of every
+// source's weight, so all backlogs take equally long. The last step is all that is left.
 type sourceReader struct {
 	sources                         []*source
 	reservedCount, initialReadLimit int
@@ -88,8 +88,7 @@ func newSourceReader(sources []*source, blockCapacity int) sourceReader {
 func (r *sourceReader) countUnread(counted *source, step int) int {
 	end := counted.transferCount
 	if step < proportionalSteps {
-		restCount := max(0, counted.weight-r.reservedCount)
-		end = min(end, counted.weight-restCount*(proportionalSteps-step)/proportionalSteps)
+		end = min(end, max(r.reservedCount, counted.weight*step/proportionalSteps))
 	}
 	return max(0, end-counted.readCount)
 }

@@ -1,49 +1,97 @@
 package mempool
 
+import (
+	"math"
+	"slices"
+	"time"
+)
+
 const (
-	// minWindowDivisor sets the smallest window as a fraction of max_payload_bytes.
-	minWindowDivisor = 32
+	// minWindowDivisor sets the smallest window as a fraction of max_payload_bytes, up to maxMinWindowBytes.
+	minWindowDivisor  = 32
+	maxMinWindowBytes = 20 << 10
 	// minWindowBytes holds a few of the largest entries.
 	minWindowBytes = 1 << 10
-	// initialWindowBytes is the payload size that needs no larger recent blocks.
+	// initialWindowBytes is the payload size that needs no larger recent blocks, and that only timeouts reduce.
 	initialWindowBytes = 160 << 10
 	// windowGrowthDivisor sets the growth per block above the threshold.
 	windowGrowthDivisor = 16
+
+	// A full block should take targetBlockInterval, or baseIntervalFactor times as long as a small one if that is more.
+	targetBlockInterval = 400 * time.Millisecond
+	baseIntervalFactor  = 3
+	// The rate is the median of rateSampleCount blocks, and the base interval the lower quartile of baseSampleCount.
+	rateSampleCount = 5
+	baseSampleCount = 16
 )
 
-// payloadWindow is the payload size that the network is expected to order within the
-// leader timeout. Like a TCP congestion window it halves at repeated timeouts, doubles
-// per executed block up to a threshold, and grows slowly beyond that.
+// payloadWindow limits the size of a payload (journal/decisions/overload-control.md). It is the least of:
+//
+//  1. what the network orders in the target interval, at the rate of the recent large blocks;
+//  2. twice the largest recent block, because the leader timeout follows the duration of recent rounds;
+//  3. a congestion window, which halves at repeated timeouts, doubles per executed block
+//     up to a threshold, and grows slowly beyond that.
+//
+// The first two depend only on the executed blocks, so all validators agree on them.
 type payloadWindow struct {
 	maxBytes, congestionBytes, thresholdBytes int
 	// timeoutCount is the number of leader timeouts since the last executed block.
 	timeoutCount int
+	// These describe the last executed blocks, oldest first. rates holds bytes per second, of the blocks above half of
+	// initialWindowBytes. baseIntervals is of the non-empty blocks up to that size.
+	payloadSizes  [historyBlocks]int
+	rates         [rateSampleCount]float64
+	baseIntervals [baseSampleCount]time.Duration
+	// timelyBytes is the first limit.
+	timelyBytes int
 }
 
 func newPayloadWindow(maxBytes int) payloadWindow {
-	return payloadWindow{maxBytes: maxBytes, congestionBytes: maxBytes, thresholdBytes: maxBytes}
+	window := payloadWindow{maxBytes: maxBytes, congestionBytes: maxBytes, thresholdBytes: maxBytes, timelyBytes: maxBytes}
+	for index := range window.rates {
+		window.rates[index] = math.Inf(1)
+	}
+	return window
 }
 
-// getSize returns the window after blocks of recentBytes. It is at most twice
-// that size, because the leader timeout follows the duration of recent rounds.
-func (w *payloadWindow) getSize(recentBytes int) int {
-	return min(w.congestionBytes, max(initialWindowBytes, 2*recentBytes))
+func pushHistory[Value any](history []Value, value Value) {
+	copy(history, history[1:])
+	history[len(history)-1] = value
 }
 
-// recordTimeout records a timeout at a window of sizeBytes. The first one has no effect:
-// it is usually a silent leader, whose backlog needs the whole window.
-func (w *payloadWindow) recordTimeout(sizeBytes int) {
+func (w *payloadWindow) getSize() int {
+	return min(w.congestionBytes, max(initialWindowBytes, min(w.timelyBytes, 2*slices.Max(w.payloadSizes[:]))))
+}
+
+// recordTimeout ignores the first timeout: it is usually a silent leader, whose backlog needs the whole window.
+func (w *payloadWindow) recordTimeout() {
 	w.timeoutCount++
 	if w.timeoutCount == 1 {
 		return
 	}
+	size := w.getSize()
 	if w.timeoutCount == 2 {
-		w.thresholdBytes = sizeBytes * 3 / 4
+		w.thresholdBytes = size * 3 / 4
 	}
-	w.congestionBytes = max(w.congestionBytes/2, w.maxBytes/minWindowDivisor, minWindowBytes)
+	w.congestionBytes = max(size/2, min(w.maxBytes/minWindowDivisor, maxMinWindowBytes), minWindowBytes)
 }
 
-func (w *payloadWindow) recordBlock() {
+// recordBlock records an executed block. Its time is interval after its parent's, which is how long the parent took.
+func (w *payloadWindow) recordBlock(payloadSize int, interval time.Duration) {
+	parentSize := w.payloadSizes[historyBlocks-1]
+	pushHistory(w.payloadSizes[:], payloadSize)
+	if parentSize > initialWindowBytes/2 {
+		pushHistory(w.rates[:], float64(parentSize)/interval.Seconds())
+	}
+	if parentSize > 0 && parentSize <= initialWindowBytes {
+		pushHistory(w.baseIntervals[:], interval)
+	}
+	rates, baseIntervals := w.rates, w.baseIntervals
+	slices.Sort(rates[:])
+	slices.Sort(baseIntervals[:])
+	target := max(targetBlockInterval, baseIntervalFactor*baseIntervals[baseSampleCount/4])
+	w.timelyBytes = int(min(rates[rateSampleCount/2]*target.Seconds(), float64(w.maxBytes)))
+
 	grown := max(min(2*w.congestionBytes, w.thresholdBytes), w.congestionBytes+w.congestionBytes/windowGrowthDivisor)
 	w.congestionBytes, w.timeoutCount = min(grown, w.maxBytes), 0
 }

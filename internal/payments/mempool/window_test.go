@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 )
@@ -34,7 +35,7 @@ func (c *saturatedCluster) runRound(capacityBytes int) int {
 func TestPayloadsAtMostDouble(t *testing.T) {
 	c, previousSize := newSaturatedCluster(t), initialWindowBytes/2
 	maxBytes := int(c.network.Parameters.MaxPayloadBytes)
-	for range 6 {
+	for range 8 {
 		size := c.runRound(maxBytes)
 		if size > max(initialWindowBytes, 2*previousSize) {
 			t.Fatalf("a payload of %d bytes follows one of %d bytes", size, previousSize)
@@ -69,16 +70,45 @@ func TestThroughputFollowsTheNetworkCapacity(t *testing.T) {
 func TestWindowRecoversQuicklyAfterAPartition(t *testing.T) {
 	const maxBytes = 640 << 10
 	window := newPayloadWindow(maxBytes)
+	window.recordBlock(maxBytes, 0)
 	for range 100 {
-		window.recordTimeout(window.getSize(maxBytes))
+		window.recordTimeout()
 	}
-	if size := window.getSize(maxBytes); size != maxBytes/minWindowDivisor {
+	if size := window.getSize(); size != maxBytes/minWindowDivisor {
 		t.Fatalf("the window is %d after 100 timeouts, expected %d", size, maxBytes/minWindowDivisor)
 	}
 	for range 10 {
-		window.recordBlock()
+		window.recordBlock(window.getSize(), 0)
 	}
-	if size := window.getSize(maxBytes); size != maxBytes {
+	if size := window.getSize(); size != maxBytes {
 		t.Errorf("the window is %d after 10 blocks, expected %d", size, maxBytes)
+	}
+}
+
+func TestWindowFollowsTheTimePerByte(t *testing.T) {
+	const millisecond, timePerKiB = time.Millisecond, 500 * time.Microsecond
+	for name, test := range map[string]struct {
+		// A block takes lightTime, and under the load loadedTime, plus timePerKiB. Every fifth block's time is moved by skew.
+		lightTime, loadedTime, skew, expectedInterval time.Duration
+	}{
+		"short rounds":                 {50 * millisecond, 50 * millisecond, 0, targetBlockInterval},
+		"long round trips":             {300 * millisecond, 300 * millisecond, 0, 900 * millisecond},
+		"rounds slow down in the load": {50 * millisecond, 600 * millisecond, 0, 2040 * millisecond},
+		"false block times":            {300 * millisecond, 300 * millisecond, 290 * millisecond, 900 * millisecond},
+	} {
+		window, size := newPayloadWindow(64<<20), 1<<10
+		var interval time.Duration
+		for height := range 200 {
+			fixedTime, nextSize := test.lightTime, 1<<10
+			if height >= 50 {
+				fixedTime, nextSize = test.loadedTime, window.getSize()
+			}
+			interval = fixedTime + time.Duration(size>>10)*timePerKiB
+			window.recordBlock(nextSize, interval+[5]time.Duration{-test.skew, test.skew}[height%5])
+			size = nextSize
+		}
+		if (interval - test.expectedInterval).Abs() > test.expectedInterval/20 {
+			t.Errorf("%s: a full block takes %s, expected %s", name, interval, test.expectedInterval)
+		}
 	}
 }
