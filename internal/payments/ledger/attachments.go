@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -13,14 +12,15 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
-	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // attachments are the files with the parts of a state that the ledger holds in memory. A file is nil
 // if its part is empty, as all are before rules version 2.
 type attachments struct {
-	replaySet *dataFile
+	// replaySet is the whole set of this or an earlier state, and replayUpdates lead from it to this state's. A snapshot has no updates.
+	replaySet     *dataFile
+	replayUpdates []*dataFile
 	// levels holds the levels of the recent changes: the size of the created entries as 8 bytes, those
 	// entries, and the changed ones.
 	levels [accountproof.LevelCount]*dataFile
@@ -29,11 +29,12 @@ type attachments struct {
 const levelHeaderSize = 8
 
 func (a *attachments) listFiles() []*dataFile {
-	return slices.DeleteFunc(append([]*dataFile{a.replaySet}, a.levels[:]...), func(f *dataFile) bool { return f == nil })
+	return slices.DeleteFunc(slices.Concat([]*dataFile{a.replaySet}, a.levels[:], a.replayUpdates), func(f *dataFile) bool { return f == nil })
 }
 
 func (a *attachments) appendAttachments(encoded []byte) []byte {
-	for _, f := range append([]*dataFile{a.replaySet}, a.levels[:]...) {
+	// The final nil ends the updates.
+	for _, f := range slices.Concat([]*dataFile{a.replaySet}, a.levels[:], a.replayUpdates, []*dataFile{nil}) {
 		if encoded = codec.AppendBool(encoded, f != nil); f != nil {
 			encoded = binary.AppendUvarint(binary.BigEndian.AppendUint64(encoded, f.id), uint64(f.count))
 		}
@@ -52,6 +53,9 @@ func readAttachments(reader *codec.Reader) (a attachments) {
 	a.replaySet = readFile(replayFilePrefix)
 	for depth := range a.levels {
 		a.levels[depth] = readFile(changesFilePrefix)
+	}
+	for f := readFile(replayFilePrefix); f != nil; f = readFile(replayFilePrefix) {
+		a.replayUpdates = append(a.replayUpdates, f)
 	}
 	return a
 }
@@ -140,18 +144,6 @@ func (r *attachmentReader) Read(destination []byte) (int, error) {
 	size := copy(destination, r.unread)
 	r.unread = r.unread[size:]
 	return size, nil
-}
-
-func (s *storedState) loadReplaySet() (*replay.Set, error) {
-	f := s.attachments.replaySet
-	if f == nil {
-		return replay.NewSet(), nil
-	}
-	set, err := replay.ReadSet(&attachmentReader{file: f})
-	if errors.Is(err, codec.ErrMalformed) {
-		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, f.getName(), err)
-	}
-	return set, err
 }
 
 // loadRecentChanges returns nil for a state before rules version 2. A restored level has no file.

@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxHeadSize covers a head without the hashes of the replay set, and the version and checksum of its layout.
-	maxHeadSize   = 1024
+	maxHeadSize   = 1280
 	secondsPerDay = 24 * 60 * 60
 )
 

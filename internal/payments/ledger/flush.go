@@ -2,13 +2,11 @@ package ledger
 
 import (
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/replay"
 )
 
 // A flush makes the state at one height durable:
@@ -31,7 +29,7 @@ type flush struct {
 	overlay *overlay
 	// recent is nil before rules version 2.
 	recent    *recentChanges
-	replaySet *replay.Snapshot
+	replaySet frozenReplaySet
 	// manifest receives its hashes from the flush.
 	manifest *manifest
 	pacer    *pacer
@@ -107,7 +105,7 @@ func (l *Ledger) startFlush() error {
 		if err := l.detectDamage(func() error { return l.runFlush(f) }); err != nil {
 			f.err = fmt.Errorf("flush the ledger at height %d: %w", commit.Height, err)
 		}
-		f.overlay, f.recent, f.replaySet = nil, nil, nil
+		f.overlay, f.recent, f.replaySet = nil, nil, frozenReplaySet{}
 	}()
 	if l.config.IsSynchronous {
 		return l.waitForFlushes(commit.Height)
@@ -124,11 +122,12 @@ func (l *Ledger) freezeOverlay(commit chain.Commit) *flush {
 	}
 	l.tableLock.Lock()
 	defer l.tableLock.Unlock()
-	f.overlay, f.recent, f.replaySet = l.table.getActiveOverlay(), l.table.recent, l.table.replaySet.Freeze()
+	f.overlay, f.recent = l.table.getActiveOverlay(), l.table.recent
+	f.replaySet = l.table.freezeReplaySet(l.store.catalog.isSnapshotHeight(commit.Height))
 	m := l.store.newManifest(commit, l.table.accountCount)
 	m.checkpointAccountCount, m.checkpointSnapshotHeight = l.table.checkpointAccountCount, l.checkpointSnapshotHeight
 	if commit.IsExtended {
-		m.roots, m.replaySize = f.recent.OmitEntries(), int(f.replaySet.GetSize())
+		m.roots, m.replaySize = f.recent.OmitEntries(), l.table.replaySet.GetSize()
 	}
 	f.manifest = m
 	l.table.overlays = append(l.table.overlays, newOverlay(l.table.accountCount))
@@ -176,28 +175,27 @@ func (l *Ledger) Flush() error {
 
 func (l *Ledger) runFlush(f *flush) error {
 	update := l.store.planLayoutUpdate(f.overlay, f.getHeight())
-	f.pacer.totalCost = update.cost + getLevelBytes(f.recent) + f.manifest.replaySize
+	f.pacer.totalCost = update.cost + getLevelBytes(f.recent) + int(f.replaySet.content.GetSize())
 	f.manifest.chunkHashes = update.next.chunkHashes
-	isSnapshot, content := l.store.catalog.isSnapshotHeight(f.getHeight()), io.NewSectionReader(f.replaySet, 0, int64(f.manifest.replaySize))
+	isSnapshot := l.store.catalog.isSnapshotHeight(f.getHeight())
 	if isSnapshot {
 		f.pacer.totalCost += l.getAddressSetCost(f.manifest)
 	}
-	replaySet, replayHashes, err := l.store.writeAttachment(replayFilePrefix, content, f.manifest.replaySize, isSnapshot, f.pacer)
+	attached, replayHashes, err := l.store.writeReplaySet(f.replaySet, isSnapshot, f.pacer)
 	if err != nil {
 		return err
 	}
-	f.replaySet, f.manifest.replayHashes = nil, replayHashes
+	f.replaySet, f.manifest.replayHashes = frozenReplaySet{}, replayHashes
 	if isSnapshot {
 		if err := l.hashSnapshot(f, update); err != nil {
 			return err
 		}
-		l.unwrittenSnapshot.Store(&stateView{f.manifest, update.view.readChunk, replaySet})
+		l.unwrittenSnapshot.Store(&stateView{f.manifest, update.view.readChunk, attached.replaySet})
 		close(f.hashed)
 	}
 	if err := update.writeDataFiles(f.pacer); err != nil {
 		return err
 	}
-	attached := attachments{replaySet: replaySet}
 	if err := l.store.writeLevels(&attached, f.recent, f.pacer); err != nil {
 		return err
 	}

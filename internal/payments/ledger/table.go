@@ -45,6 +45,7 @@ type accountTable struct {
 	// checkpointAccountCount is accountCount after the last block that ended an era.
 	checkpointAccountCount AccountIndex
 	replaySet              *replay.Set
+	replayUpdateTotals     replayUpdateTotals
 	// recent is nil before the first block of rules version 2.
 	recent *recentChanges
 }
@@ -56,7 +57,7 @@ func loadAccountTable(state *storedState) (t accountTable, err error) {
 		layout: state.layout, overlays: []*overlay{newOverlay(m.accountCount)}, height: m.commit.Height,
 		accountCount: m.accountCount, checkpointAccountCount: m.checkpointAccountCount,
 	}
-	if t.replaySet, err = state.loadReplaySet(); err != nil {
+	if t.replaySet, t.replayUpdateTotals, err = state.loadReplaySet(); err != nil {
 		return t, err
 	}
 	t.recent, err = state.loadRecentChanges()

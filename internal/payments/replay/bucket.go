@@ -24,6 +24,8 @@ type bucket struct {
 	arena     *arena
 	expiresAt uint64
 	pages     []page
+	// hasNewIDs is set by an insertion, and cleared by a Snapshot of the bucket.
+	hasNewIDs bool
 }
 
 // page holds consecutive ids.
@@ -157,6 +159,7 @@ func mergeIDs(ids, added []chain.Hash) []chain.Hash {
 
 // insertIDs adds sorted ids that b does not contain. It returns buffer, which is reusable memory.
 func (b *bucket) insertIDs(ids, buffer []chain.Hash) []chain.Hash {
+	b.hasNewIDs = true
 	if len(b.pages) == 0 {
 		b.divideIDs(0, 0, ids)
 		return buffer

@@ -76,6 +76,34 @@ func readSnapshot(t testing.TB, snapshot *Snapshot) []byte {
 	return encoded
 }
 
+func readSet(source io.Reader) (*Set, error) {
+	set := NewSet()
+	return set, set.ReadUpdate(source, transfer.Key{})
+}
+
+func TestUpdatesRebuildTheSet(t *testing.T) {
+	r := &modelRun{T: t, random: rand.New(rand.NewPCG(9, 9)), generateID: generateUniformID, set: NewSet(), states: []modelState{{second: 100}}}
+	var updates [][]byte
+	var updateSize, wholeSize int
+	for range 100 {
+		r.speculateBlock()
+		r.executeBlock()
+		updates = append(updates, readSnapshot(t, r.set.FreezeUpdate()))
+		rebuilt := NewSet()
+		for _, update := range updates {
+			testutil.RequireNoError(t, rebuilt.ReadUpdate(bytes.NewReader(update), r.states[0].sealEnd))
+		}
+		expected := r.states[0].encodeKeys()
+		if !bytes.Equal(readSnapshot(t, rebuilt.Freeze()), expected) || rebuilt.GetSize() != len(expected) {
+			t.Fatalf("%d updates give %d bytes that differ from the %d expected", len(updates), rebuilt.GetSize(), len(expected))
+		}
+		updateSize, wholeSize = updateSize+len(updates[len(updates)-1]), wholeSize+len(expected)
+	}
+	if size := r.set.FreezeUpdate().GetSize(); size != 0 || updateSize >= wholeSize {
+		t.Fatalf("a repeated update has %d bytes and all have %d, expected 0 and less than the %d of the whole sets", size, updateSize, wholeSize)
+	}
+}
+
 // modelRun holds a set with speculated changes. states has the naive state of the set and then of each change.
 type modelRun struct {
 	*testing.T
@@ -164,7 +192,7 @@ func TestSetMatchesNaiveModel(t *testing.T) {
 					expectedEncodings[r.set.Freeze()] = r.states[0].encodeKeys()
 				case action == 2:
 					var err error
-					if r.set, err = ReadSet(bytes.NewReader(readSnapshot(t, r.set.Freeze()))); err != nil {
+					if r.set, err = readSet(bytes.NewReader(readSnapshot(t, r.set.Freeze()))); err != nil {
 						t.Fatal(err)
 					}
 				case action == 3:
@@ -241,7 +269,7 @@ func TestSnapshotImplementsReaderAt(t *testing.T) {
 func TestReadSetReturnsSourceError(t *testing.T) {
 	encoded, expected := readSnapshot(t, buildUniformSet(1, 2).Freeze()), errors.New("read failed")
 	for _, size := range []int{0, 20, len(encoded)} {
-		if _, err := ReadSet(io.MultiReader(bytes.NewReader(encoded[:size]), iotest.ErrReader(expected))); !errors.Is(err, expected) {
+		if _, err := readSet(io.MultiReader(bytes.NewReader(encoded[:size]), iotest.ErrReader(expected))); !errors.Is(err, expected) {
 			t.Errorf("error after %d bytes is %v, expected %v", size, err, expected)
 		}
 	}
@@ -257,7 +285,7 @@ func FuzzReadSet(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		set, err := ReadSet(bytes.NewReader(encoded))
+		set, err := readSet(bytes.NewReader(encoded))
 		if err != nil {
 			if !errors.Is(err, codec.ErrMalformed) {
 				t.Fatalf("error is %v, expected codec.ErrMalformed", err)

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
 // The canonical encoding of a set has, for each expiry in ascending order:
@@ -33,28 +36,41 @@ type Snapshot struct {
 
 // snapshotPart is the header of a bucket, or the ids of a page.
 type snapshotPart struct {
-	offset int64
-	header *[bucketHeaderSize]byte
-	ids    []chain.Hash
+	offset  int64
+	encoded []byte
 }
 
+// GetSize returns the size of the encoding.
+func (s *Set) GetSize() int { return len(s.buckets)*bucketHeaderSize + s.count*idSize }
+
 // Freeze returns the present content. It counts as a change of s, and copies no id.
-func (s *Set) Freeze() *Snapshot {
-	partCount := len(s.buckets)
-	for _, b := range s.buckets {
-		partCount += len(b.pages)
+func (s *Set) Freeze() *Snapshot { return s.freezeBuckets(func(*bucket) bool { return true }) }
+
+// FreezeUpdate is Freeze for only the expiries that have new ids since the set was last frozen or read.
+// ReadUpdate turns that earlier set into the present one.
+func (s *Set) FreezeUpdate() *Snapshot {
+	return s.freezeBuckets(func(b *bucket) bool { return b.hasNewIDs })
+}
+
+func (s *Set) freezeBuckets(isSelected func(*bucket) bool) *Snapshot {
+	var selected []*bucket
+	partCount := 0
+	for index := range s.buckets {
+		if b := &s.buckets[index]; isSelected(b) {
+			selected, partCount, b.hasNewIDs = append(selected, b), partCount+1+len(b.pages), false
+		}
 	}
 	snapshot := &Snapshot{parts: make([]snapshotPart, 0, partCount)}
 	slots := make([]*slot, 0, partCount)
-	for _, b := range s.buckets {
+	for _, b := range selected {
 		header, count := new([bucketHeaderSize]byte), 0
-		snapshot.parts = append(snapshot.parts, snapshotPart{offset: snapshot.size, header: header})
+		snapshot.parts = append(snapshot.parts, snapshotPart{offset: snapshot.size, encoded: header[:]})
 		snapshot.size += bucketHeaderSize
 		for index := range b.pages {
 			p := &b.pages[index]
 			p.slot.referenceCount.Add(1)
 			slots = append(slots, p.slot)
-			snapshot.parts = append(snapshot.parts, snapshotPart{offset: snapshot.size, ids: p.ids})
+			snapshot.parts = append(snapshot.parts, snapshotPart{offset: snapshot.size, encoded: getBytes(p.ids)})
 			snapshot.size += int64(len(p.ids) * idSize)
 			count += len(p.ids)
 		}
@@ -80,17 +96,10 @@ func (s *Snapshot) ReadAt(destination []byte, offset int64) (count int, _ error)
 		return 0, fmt.Errorf("offset is %d, expected 0 to %d", offset, s.size)
 	}
 	defer runtime.KeepAlive(s)
-	var buffer [pageCapacity * idSize]byte
 	index := max(0, sort.Search(len(s.parts), func(index int) bool { return s.parts[index].offset > offset })-1)
 	for ; count < len(destination) && index < len(s.parts); index++ {
-		part, encoded := &s.parts[index], buffer[:0]
-		if part.header != nil {
-			encoded = part.header[:]
-		}
-		for position := range part.ids {
-			encoded = append(encoded, part.ids[position][:]...)
-		}
-		count += copy(destination[count:], encoded[offset+int64(count)-part.offset:])
+		part := &s.parts[index]
+		count += copy(destination[count:], part.encoded[offset+int64(count)-part.offset:])
 	}
 	if count < len(destination) {
 		return count, io.EOF
@@ -98,52 +107,77 @@ func (s *Snapshot) ReadAt(destination []byte, offset int64) (count int, _ error)
 	return count, nil
 }
 
-// ReadSet decodes a set up to the end of source. An error comes from source, or wraps codec.ErrMalformed.
-func ReadSet(source io.Reader) (*Set, error) {
-	reader, set := bufio.NewReaderSize(source, 64<<10), NewSet()
-	for {
+// getBytes returns the memory of ids, of which there is at least one.
+func getBytes(ids []chain.Hash) []byte { return unsafe.Slice(&ids[0][0], len(ids)*idSize) }
+
+// ReadUpdate decodes a Snapshot up to the end of source. It replaces the ids of each expiry that source has, and omits the keys below
+// sealEnd. An error comes from source, or wraps codec.ErrMalformed, and leaves s unusable.
+func (s *Set) ReadUpdate(source io.Reader, sealEnd transfer.Key) error {
+	defer runtime.KeepAlive(s)
+	reader := bufio.NewReaderSize(source, 64<<10)
+	for previous := (*bucket)(nil); ; {
 		if _, err := reader.Peek(1); errors.Is(err, io.EOF) {
-			return set, nil
+			return nil
 		} else if err != nil {
-			return nil, err
+			return err
 		}
-		if err := set.readBucket(reader); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil, fmt.Errorf("%w: the replay set is truncated after %d ids", codec.ErrMalformed, set.count)
-		} else if err != nil {
-			return nil, err
+		b, err := s.readBucket(reader)
+		switch {
+		case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+			return fmt.Errorf("%w: the replay set is truncated after %d ids", codec.ErrMalformed, s.count)
+		case err != nil:
+			return err
+		case previous != nil && b.expiresAt <= previous.expiresAt:
+			return fmt.Errorf("%w: the replay set has expires_at %d after %d, expected ascending times", codec.ErrMalformed, b.expiresAt, previous.expiresAt)
 		}
+		index, found := s.findBucket(b.expiresAt)
+		if found {
+			s.count -= s.buckets[index].removeFirst(s.count)
+			s.buckets = slices.Delete(s.buckets, index, index+1)
+		}
+		s.buckets, previous = slices.Insert(s.buckets, index, *b), b
+		s.removeSealed(sealEnd)
 	}
 }
 
-func (s *Set) readBucket(reader io.Reader) error {
+func (s *Set) removeSealed(sealEnd transfer.Key) {
+	count := 0
+	for key := range s.ListKeys() {
+		if transfer.CompareKeys(key, sealEnd) >= 0 {
+			break
+		}
+		count++
+	}
+	s.removeFirst(count)
+}
+
+// readBucket adds the ids of its result to s.count.
+func (s *Set) readBucket(reader io.Reader) (*bucket, error) {
 	var header [bucketHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return err
+		return nil, err
 	}
-	b, count := bucket{arena: s.arena, expiresAt: binary.BigEndian.Uint64(header[:])}, int(binary.BigEndian.Uint32(header[8:]))
-	if count == 0 || (len(s.buckets) > 0 && b.expiresAt <= s.buckets[len(s.buckets)-1].expiresAt) {
-		return fmt.Errorf("%w: the replay set has %d ids with expires_at %d, expected at least 1 and ascending times",
-			codec.ErrMalformed, count, b.expiresAt)
+	b, count := &bucket{arena: s.arena, expiresAt: binary.BigEndian.Uint64(header[:])}, int(binary.BigEndian.Uint32(header[8:]))
+	if count == 0 {
+		return nil, fmt.Errorf("%w: the replay set has 0 ids with expires_at %d, expected at least 1", codec.ErrMalformed, b.expiresAt)
 	}
-	defer runtime.KeepAlive(&b)
+	defer runtime.KeepAlive(b)
 	var previous *chain.Hash
 	for ; count > 0; count -= pageCapacity {
 		p := s.arena.allocatePage()
 		ids := p.ids[:min(count, pageCapacity)]
+		if _, err := io.ReadFull(reader, getBytes(ids)); err != nil {
+			return nil, err
+		}
 		for index := range ids {
-			id := &ids[index]
-			if _, err := io.ReadFull(reader, id[:]); err != nil {
-				return err
+			if previous != nil && !isLess(previous, &ids[index]) {
+				return nil, fmt.Errorf("%w: the replay set has id %s after %s, expected ascending ids", codec.ErrMalformed, ids[index], *previous)
 			}
-			if previous != nil && !isLess(previous, id) {
-				return fmt.Errorf("%w: the replay set has id %s after %s, expected ascending ids", codec.ErrMalformed, *id, *previous)
-			}
-			previous = id
+			previous = &ids[index]
 		}
 		p.setIDs(ids)
 		b.pages = append(b.pages, p)
 		s.count += len(ids)
 	}
-	s.buckets = append(s.buckets, b)
-	return nil
+	return b, nil
 }
