@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +17,8 @@ type Mapping interface {
 	GetBytes(length int) []byte
 	// StartRead begins to read a range into the page cache. It does not wait.
 	StartRead(offset, length int)
+	// IsCached reports whether the page cache has the byte at offset.
+	IsCached(offset int) bool
 	// Close invalidates every slice that GetBytes returned.
 	Close()
 }
@@ -42,6 +45,14 @@ func (m osMapping) StartRead(offset, length int) {
 	for start := offset - offset%os.Getpagesize(); start < end; start += stepSize {
 		_ = unix.Madvise(m[start:min(start+stepSize, end)], unix.MADV_WILLNEED)
 	}
+}
+
+func (m osMapping) IsCached(offset int) bool {
+	// Only the lowest bit of the status has a portable meaning.
+	var status byte
+	start := offset - offset%os.Getpagesize()
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&m[start])), 1, uintptr(unsafe.Pointer(&status)))
+	return errno != 0 || status&1 != 0
 }
 
 // Close panics on an error, because munmap fails only for a range that is not a mapping.

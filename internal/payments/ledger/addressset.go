@@ -81,11 +81,14 @@ func (c *addressSetCache) getSet(g geometry, readChunk chunkFiller) (*accountpro
 	return set, nil
 }
 
-// removeUnused keeps only the sets of states.
+// removeUnused keeps only the sets of states, and the one from which the next is computed.
 func (c *addressSetCache) removeUnused(states []*storedState) {
 	isUsed := map[AccountIndex]bool{}
 	for _, state := range states {
 		isUsed[state.manifest.accountCount] = true
+	}
+	if _, nearest := c.findNearest(states[len(states)-1].manifest.accountCount); nearest != nil {
+		isUsed[AccountIndex(nearest.GetAccountCount())] = true
 	}
 	c.lock.Lock()
 	defer c.lock.Unlock()

@@ -18,6 +18,8 @@ import (
 const (
 	// Bytes of the address table beyond the account count of the newest state are not trusted.
 	addressFileName = "address-table"
+	// No state refers to the address set, which can be computed from the address table.
+	addressSetFileName = "address-set"
 	// A head's name ends with its height, a restore file's with its shard, and the others' with a
 	// random id.
 	headFilePrefix    = "head-"

@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
+	"github.com/bulrush-network/bulrush/internal/payments/radixsort"
 )
 
 // The address index is a stack of runs that map the hash of an address to its account index.
@@ -45,14 +46,19 @@ func (y *layout) readAddress(index AccountIndex, address *chain.PublicKey) error
 	return y.addresses.ReadBlock(address[:], int(index), 0)
 }
 
-// prefetchAddresses loads the addresses of those indexes that are in range.
-func (y *layout) prefetchAddresses(indexes []AccountIndex) {
-	prefetcher := statefile.Prefetcher{Tracker: &y.missTracker}
+// addAddresses adds the addresses of those indexes that are in range.
+func (y *layout) addAddresses(prefetcher *statefile.Prefetcher, indexes []AccountIndex) {
 	for _, index := range indexes {
 		if index < y.accountCount {
 			prefetcher.AddBlock(&y.addresses, int(index))
 		}
 	}
+}
+
+func (y *layout) prefetchAddresses(indexes []AccountIndex) {
+	var prefetcher statefile.Prefetcher
+	prefetcher.Start(y.missTracker)
+	y.addAddresses(&prefetcher, indexes)
 	prefetcher.LoadAll()
 }
 
@@ -90,7 +96,8 @@ func (y *layout) hasAddress(index AccountIndex, address *chain.PublicKey) (bool,
 
 // findAddresses is findAddress for at most prefetchBatchSize addresses, with overlapping misses.
 func (y *layout) findAddresses(indexes []AccountIndex, addresses []*chain.PublicKey) (err error) {
-	prefetcher := statefile.Prefetcher{Tracker: &y.missTracker}
+	var prefetcher statefile.Prefetcher
+	prefetcher.Start(y.missTracker)
 	keys := make([]uint32, 0, prefetchBatchSize)
 	for _, address := range addresses {
 		keys = append(keys, y.hasher.hashAddress(address))
@@ -160,7 +167,8 @@ func (s *store) extendIndex(y *layout, first AccountIndex, pacer *pacer) error {
 
 // sortIndexEntries returns one source with the index entries of the accounts from first up to end.
 func (y *layout) sortIndexEntries(first, end AccountIndex) ([]statefile.Source, error) {
-	entries := make([]uint64, 0, end-first)
+	var sorter radixsort.Sorter
+	items := sorter.AllocateItems(int(end - first))
 	buffer := y.newChunkBuffer()
 	for index := first; index < end; {
 		addresses := buffer[:min(len(buffer), int(end-index)*addressSize)]
@@ -168,13 +176,15 @@ func (y *layout) sortIndexEntries(first, end AccountIndex) ([]statefile.Source, 
 			return nil, err
 		}
 		for address := range slices.Chunk(addresses, addressSize) {
-			entries = append(entries, uint64(y.hasher.hashAddress((*chain.PublicKey)(address)))<<32|uint64(index))
+			items[index-first] = radixsort.Item{Key: y.hasher.hashAddress((*chain.PublicKey)(address)), Position: uint32(index)}
 			index++
 		}
 	}
-	slices.Sort(entries)
-	encoded, err := binary.Append(nil, binary.BigEndian, entries)
-	return []statefile.Source{&statefile.SliceSource{Entries: encoded, ValueSize: indexValueSize}}, err
+	encoded := make([]byte, 0, len(items)*(statefile.KeySize+indexValueSize))
+	for _, item := range sorter.SortItems() {
+		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, item.Key), item.Position)
+	}
+	return []statefile.Source{&statefile.SliceSource{Entries: encoded, ValueSize: indexValueSize}}, nil
 }
 
 // newDuplicateDetector returns a filter that keeps every index entry, and fails if two accounts

@@ -106,7 +106,9 @@ type Ledger struct {
 	spareChunk atomic.Pointer[[]byte]
 
 	addressSets addressSetCache
-	addressKeys addressKeyCache
+	// savedAddressCount is that of the address set file. It belongs to the goroutine that adds states.
+	savedAddressCount AccountIndex
+	addressKeys       addressKeyCache
 	// activationLock guards activation, which caches the result of getActivationManifest.
 	activationLock sync.Mutex
 	activation     *manifest
@@ -171,9 +173,13 @@ func (l *Ledger) recoverStore() error {
 		}
 	}
 	newest := l.store.catalog.getNewest()
+	l.loadAddressSet()
 	if newest.getHeight() == 0 && l.config.Network.Parameters.Rules >= chain.RulesVersion2 {
 		// The first block needs this result, which takes seconds for 100 million accounts.
 		if _, err := l.getActivationManifest(newest.manifest); err != nil {
+			return err
+		}
+		if err := l.saveAddressSet(newest.manifest.accountCount); err != nil {
 			return err
 		}
 	}

@@ -133,6 +133,8 @@ func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload
 	if err != nil {
 		return nil, fmt.Errorf("%w payload: %w", chain.ErrInvalid, err)
 	}
+	l.requestAccounts(entries, requireCheckpoint)
+	l.requestAccounts(entries, requireCheckpoint)
 	if err := l.identifyEntries(entries, requireCheckpoint); err != nil {
 		return nil, err
 	}

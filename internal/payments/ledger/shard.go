@@ -36,9 +36,8 @@ func (y *layout) getRecord(index AccountIndex) (record, error) {
 	return decodeRecord(encoded[:]), err
 }
 
-// prefetchRecords loads what getRecord reads for those indexes that are in range.
-func (y *layout) prefetchRecords(indexes []AccountIndex) {
-	prefetcher := statefile.Prefetcher{Tracker: &y.missTracker}
+// addRecords adds what getRecord reads first for those indexes that are in range.
+func (y *layout) addRecords(prefetcher *statefile.Prefetcher, indexes []AccountIndex) {
 	for _, index := range indexes {
 		if index < y.accountCount {
 			shard, key := y.locateAccount(index)
@@ -50,6 +49,13 @@ func (y *layout) prefetchRecords(indexes []AccountIndex) {
 			}
 		}
 	}
+}
+
+// prefetchRecords loads what getRecord reads for those indexes that are in range.
+func (y *layout) prefetchRecords(indexes []AccountIndex) {
+	var prefetcher statefile.Prefetcher
+	prefetcher.Start(y.missTracker)
+	y.addRecords(&prefetcher, indexes)
 	prefetcher.LoadAll()
 	for _, index := range indexes {
 		if index < y.accountCount {

@@ -153,7 +153,8 @@ func (l *Ledger) allocateChunk(size int) (chunk []byte) {
 }
 
 // hashStaleChunks replaces each staleHash in hashes, which belong to the chunks of g.
-func (g geometry) hashStaleChunks(hashes []chain.Hash, readChunk chunkFiller) error {
+// computeHash receives memory of the chunk's size.
+func (g geometry) hashStaleChunks(hashes []chain.Hash, computeHash func(chunk []byte, location chunkRange) (chain.Hash, error)) (err error) {
 	if !slices.Contains(hashes, staleHash) {
 		return nil
 	}
@@ -163,13 +164,20 @@ func (g geometry) hashStaleChunks(hashes []chain.Hash, readChunk chunkFiller) er
 			continue
 		}
 		location := g.locateChunk(index)
-		if err := readChunk(buffer[:location.size], location); err != nil {
+		if hashes[index], err = computeHash(buffer[:location.size], location); err != nil {
 			return err
 		}
-		clearStamps(buffer[:location.size], location)
-		hashes[index] = hashChunk(buffer[:location.size])
 	}
 	return nil
+}
+
+// readAndHash returns the hash of the chunk at location, which it reads into chunk.
+func (fillChunk chunkFiller) readAndHash(chunk []byte, location chunkRange) (chain.Hash, error) {
+	if err := fillChunk(chunk, location); err != nil {
+		return chain.Hash{}, err
+	}
+	clearStamps(chunk, location)
+	return hashChunk(chunk), nil
 }
 
 // addressSetCost is the pacer's cost of adding one byte of an address to an address set.
@@ -196,7 +204,10 @@ func (l *Ledger) findAddressSetRoot(accountCount AccountIndex) (_ chain.Hash, fo
 // caches the address set, so that the activation does not stop all validators to compute it.
 func (l *Ledger) hashSnapshot(f *flush, update *layoutUpdate) error {
 	m := f.manifest
-	if err := m.hashStaleChunks(update.next.chunkHashes, f.pacer.paceChunks(update.view.readChunk, 1)); err != nil {
+	err := m.hashStaleChunks(update.next.chunkHashes, func(chunk []byte, location chunkRange) (chain.Hash, error) {
+		return l.store.leaves.hashChunk(update.view, chunk, location, f.pacer)
+	})
+	if err != nil {
 		return err
 	}
 	var found bool
@@ -204,8 +215,11 @@ func (l *Ledger) hashSnapshot(f *flush, update *layoutUpdate) error {
 		return nil
 	}
 	set, err := l.addressSets.getSet(m.geometry, f.pacer.paceChunks(update.view.readChunk, addressSetCost))
-	if err == nil && m.commit.IsExtended {
+	if err != nil {
+		return err
+	}
+	if m.commit.IsExtended {
 		m.addressSetRoot = set.ComputeRoot()
 	}
-	return err
+	return l.saveAddressSet(m.accountCount)
 }

@@ -55,7 +55,7 @@ func (l *Ledger) getActivationManifest(stored *manifest) (*manifest, error) {
 	}
 	m, readChunk := *stored, l.newChunkReader(stored.commit.Height)
 	m.chunkHashes = slices.Clone(m.chunkHashes)
-	if err := m.hashStaleChunks(m.chunkHashes, readChunk); err != nil {
+	if err := m.hashStaleChunks(m.chunkHashes, readChunk.readAndHash); err != nil {
 		return nil, err
 	}
 	set, err := l.addressSets.getSet(m.geometry, readChunk)

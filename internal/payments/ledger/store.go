@@ -55,6 +55,8 @@ type store struct {
 	chainID      chain.Hash
 	genesisCount AccountIndex
 	catalog      catalog
+	missTracker  statefile.MissTracker
+	leaves       leafCache
 
 	addressFile    storage.File
 	addressMapping storage.Mapping
@@ -177,7 +179,7 @@ func (s *store) loadLayout(id uint64, g geometry) (*layout, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
 	}
-	y.id, y.fileSize = id, len(encoded)
+	y.id, y.fileSize, y.missTracker = id, len(encoded), &s.missTracker
 	if err := s.mapSharedFiles(y.listDataFiles()); err != nil {
 		return nil, err
 	}
@@ -208,7 +210,7 @@ func (s *store) getNewestLayout() *layout {
 		return newest.layout
 	}
 	seed := s.fileSystem.GenerateSalt()
-	return &layout{geometry: s.limits.getGeometry(0), hashSeed: seed, hasher: newAddressHasher(seed)}
+	return &layout{geometry: s.limits.getGeometry(0), hashSeed: seed, hasher: newAddressHasher(seed), missTracker: &s.missTracker}
 }
 
 // publishState makes m the newest durable state. The attachments, and the data files and addresses
@@ -315,7 +317,7 @@ func (s *store) getAttachmentsSize(contentSize int) int64 {
 // getDiskUsage returns an upper bound on the size of the files after the next flush, without those of a restore.
 func (s *store) getDiskUsage(accountCount AccountIndex) int64 {
 	addressBytes := s.getAddressFormat().GetStoredSize(int(accountCount) * addressSize)
-	return int64(addressBytes) + s.catalog.getFileBytes() + s.getRewriteSize(accountCount)
+	return int64(addressBytes+getAddressSetFileSize(accountCount)) + s.catalog.getFileBytes() + s.getRewriteSize(accountCount)
 }
 
 // closeStore releases every mapping. No flush may be running, and the table must be closed.

@@ -19,18 +19,22 @@ func (v mergedView) readChunk(chunk []byte, location chunkRange) error {
 	if err := v.layout.readChunk(chunk, location); err != nil {
 		return err
 	}
-	// Every account beyond the layout is in the overlay, so the whole chunk is overwritten.
+	v.applyOverlay(chunk, location)
+	return nil
+}
+
+// applyOverlay writes the overlay's accounts to chunk. They include every account beyond the layout.
+func (v mergedView) applyOverlay(chunk []byte, location chunkRange) {
 	first, end := location.getAccountRange()
 	if !location.isAddresses {
 		for index, changed := range v.overlay.records.listRecords(first, end) {
 			changed.encodeRecord(chunk[int(index-first)*recordSize:], v.stamp)
 		}
-		return nil
+		return
 	}
 	for index := max(first, v.overlay.firstNewIndex); index < end; index++ {
 		copy(chunk[int(index-first)*addressSize:], v.overlay.newAddresses[index-v.overlay.firstNewIndex][:])
 	}
-	return nil
 }
 
 // layoutUpdate is the plan for storing an overlay on top of the newest state.
@@ -61,12 +65,16 @@ func (s *store) planLayoutUpdate(changes *overlay, height chain.Height) *layoutU
 		if found && (location.isAddresses || !changes.records.hasRecords(location.getAccountRange())) {
 			next.chunkHashes[index] = previous.chunkHashes[previousIndex]
 		}
-		if isSnapshot && next.chunkHashes[index] == staleHash {
-			u.cost += location.size
-		}
 	}
 	if hasStaleChunks := isSnapshot && slices.Contains(next.chunkHashes, staleHash); !hasStaleChunks && len(u.shardUpdates) == 0 {
 		u.next = previous
+	}
+	s.leaves.addChanges(u.view, u.next)
+	for index, hash := range u.next.chunkHashes {
+		if location := next.locateChunk(index); isSnapshot && hash == staleHash {
+			cost, _ := s.leaves.findChunk(location, next.chunkSize).planHashing(location.size)
+			u.cost += cost
+		}
 	}
 	return u
 }

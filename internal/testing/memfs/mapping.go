@@ -17,4 +17,6 @@ func (m memMapping) GetBytes(length int) []byte {
 
 func (memMapping) StartRead(_, _ int) {}
 
+func (memMapping) IsCached(int) bool { return true }
+
 func (memMapping) Close() {}

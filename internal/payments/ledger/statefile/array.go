@@ -106,7 +106,9 @@ func (a *Array) ReadRange(destination []byte, offset int) error {
 		return nil
 	}
 	blockIndex := offset / a.format.BlockSize
-	a.startRead(blockIndex, len(destination)/a.format.BlockSize)
+	if len(destination) > minPageSize {
+		a.startRead(blockIndex, len(destination)/a.format.BlockSize)
+	}
 	for block := range slices.Chunk(destination, a.format.BlockSize) {
 		if err := a.ReadBlock(block, blockIndex, 0); err != nil {
 			return err

@@ -1,60 +1,58 @@
 package statefile
 
 import (
+	"math/rand/v2"
 	"runtime"
-	"sync/atomic"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-const (
-	cacheLineSize = 64
-	// A batch of loads that takes longer than minDiskTime plus maxMemoryTime per load has probably
-	// waited for the disk.
-	minDiskTime   = 50 * time.Microsecond
-	maxMemoryTime = 500 * time.Nanosecond
-	// A slow batch adds slowBatchScore to the score, and a fast one subtracts 1. One slow batch, as
-	// after a preemption, stays below diskScore.
-	slowBatchScore = 8
-	diskScore      = slowBatchScore + 1
-	maxScore       = 4 * slowBatchScore
-)
-
-// MissTracker estimates whether the files exceed the page cache. It is safe for concurrent use; a
-// lost update only delays the estimate.
-type MissTracker struct{ score atomic.Int32 }
-
-func (t *MissTracker) recordBatch(duration time.Duration, loadCount int) {
-	if score := t.score.Load(); duration > minDiskTime+time.Duration(loadCount)*maxMemoryTime {
-		t.score.Store(min(score+slowBatchScore, maxScore))
-	} else if score > 0 {
-		t.score.Store(score - 1)
-	}
-}
+const cacheLineSize = 64
 
 // Prefetcher collects addresses and loads them in one loop, whose loads do not depend on each
-// other, so that the processor overlaps their cache and TLB misses. While loads wait for the disk,
+// other, so that the processor overlaps their cache and TLB misses. While the files exceed the page cache,
 // it also requests each page as it is added, so that the disk overlaps them. It changes no result.
 type Prefetcher struct {
-	Tracker *MissTracker
+	tracker *MissTracker
+	// requests is nil unless pages are requested.
+	requests *pageRequests
+	// skipCount is the number of ranges before the next sample.
+	skipCount int
+	loadsNone bool
 
-	addresses     [512]*byte
-	count         int
-	start         time.Time
-	requestsPages bool
+	addresses [512]*byte
+	count     int
+}
+
+// Start prepares p, which must be the zero value.
+func (p *Prefetcher) Start(tracker *MissTracker) {
+	p.tracker, p.requests, p.skipCount = tracker, tracker.getRequests(), rand.IntN(samplePeriod)
+}
+
+// StartRequests is Start for a Prefetcher that only requests pages, and so never waits for one that was added. It reports whether
+// that is worthwhile.
+func (p *Prefetcher) StartRequests(tracker *MissTracker) bool {
+	p.Start(tracker)
+	p.loadsNone = true
+	return p.requests != nil
 }
 
 // addRange adds each cache line of content, which is at fileOffset in mapping.
 func (p *Prefetcher) addRange(mapping storage.Mapping, fileOffset int, content []byte) {
+	if p.requests == nil || p.requests.addRange(content) {
+		if p.skipCount--; p.skipCount < 0 {
+			p.tracker.recordSample(mapping.IsCached(fileOffset))
+			p.skipCount = samplePeriod - 1
+		}
+		if p.requests != nil {
+			mapping.StartRead(fileOffset, len(content))
+		}
+	}
+	if p.loadsNone {
+		return
+	}
 	if p.count+len(content)/cacheLineSize+2 > len(p.addresses) {
 		p.LoadAll()
-	}
-	if p.count == 0 {
-		p.start, p.requestsPages = time.Now(), p.Tracker.score.Load() >= diskScore
-	}
-	if p.requestsPages {
-		mapping.StartRead(fileOffset, len(content))
 	}
 	for offset := 0; offset < len(content)-bucketSize; offset += cacheLineSize {
 		p.addresses[p.count] = &content[offset]
@@ -88,14 +86,10 @@ func (p *Prefetcher) AddEntries(run *Run, key uint32) {
 
 // LoadAll loads what has been added.
 func (p *Prefetcher) LoadAll() {
-	if p.count == 0 {
-		return
-	}
 	var loaded byte
 	for _, address := range p.addresses[:p.count] {
 		loaded ^= *address
 	}
 	runtime.KeepAlive(loaded)
-	p.Tracker.recordBatch(time.Since(p.start), p.count)
 	p.count = 0
 }

@@ -56,7 +56,7 @@ func NewAddressSet(earlier *AddressSet, accountCount uint32) *AddressSet {
 	if CountReusedAddresses(earlier, accountCount) > 0 {
 		return &AddressSet{accountCount: earlier.accountCount, keyShift: keyShift, heads: slices.Clone(earlier.heads)}
 	}
-	return &AddressSet{keyShift: keyShift, heads: make([]chain.Hash, 1<<(maxBucketBits-keyShift))}
+	return &AddressSet{keyShift: keyShift, heads: make([]chain.Hash, CountBuckets(accountCount))}
 }
 
 // CountReusedAddresses returns the number of addresses with which NewAddressSet(earlier, accountCount) starts.
@@ -65,6 +65,29 @@ func CountReusedAddresses(earlier *AddressSet, accountCount uint32) uint32 {
 		return 0
 	}
 	return earlier.accountCount
+}
+
+// CountBuckets returns the number of buckets in the set of accountCount addresses.
+func CountBuckets(accountCount uint32) int { return 1 << (maxBucketBits - getKeyShift(accountCount)) }
+
+// Append appends the number of addresses and the end of each chain. s must be complete.
+func (s *AddressSet) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, indexSize+len(s.heads)*hashSize), s.accountCount)
+	for index := range s.heads {
+		buffer = append(buffer, s.heads[index][:]...)
+	}
+	return buffer
+}
+
+// ReadAddressSet reads the output of Append.
+func ReadAddressSet(reader *codec.Reader) *AddressSet {
+	accountCount := reader.ReadUint32()
+	set := NewAddressSet(nil, accountCount)
+	set.accountCount = accountCount
+	for index := range set.heads {
+		reader.ReadInto(set.heads[index][:])
+	}
+	return set
 }
 
 // GetAccountCount returns the number of addresses in s.
