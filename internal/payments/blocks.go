@@ -17,6 +17,8 @@ import (
 const (
 	// cacheCapacity limits a blockCache, in transfers. One costs 33 bytes, and 64 more with the Merkle tree.
 	cacheCapacity = 32768
+	// minCachedBlocks, which overrides cacheCapacity, covers the readers and the resends of the last second of large blocks.
+	minCachedBlocks = 16
 	// blockOverhead is the size of an empty block in a blockCache, in transfers.
 	blockOverhead = 64
 	// busyBlockCount is the number of empty blocks after which the chain counts as idle.
@@ -80,6 +82,8 @@ func (b *orderedBlock) buildResult(index uint32, withInclusion bool) api.Result 
 
 // blockCache keeps the blocks that were put last. The zero value is ready to use.
 type blockCache struct {
+	minBlockCount int
+
 	mutex    sync.Mutex
 	byHeight map[chain.Height]*orderedBlock
 	order    []chain.Height
@@ -108,7 +112,7 @@ func (c *blockCache) putBlock(block *orderedBlock) {
 		return
 	}
 	c.byHeight[height], c.order = block, append(c.order, height)
-	for c.size += len(block.ids) + blockOverhead; c.size > cacheCapacity && len(c.order) > 1; c.order = c.order[1:] {
+	for c.size += len(block.ids) + blockOverhead; c.size > cacheCapacity && len(c.order) > max(1, c.minBlockCount); c.order = c.order[1:] {
 		c.size -= len(c.byHeight[c.order[0]].ids) + blockOverhead
 		delete(c.byHeight, c.order[0])
 	}

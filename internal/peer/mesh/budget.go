@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	minMessageRate   = 100
 	byteBurst        = transport.MaxMessageSize
 	messageBurst     = 1024
+	// totalByteRate applies to each of up to maxRateFactor processors, which also order that many more transfers.
+	maxRateFactor = 4
 
 	// A validator that has used up its own bytes draws on a reserve before it is
 	// paused. The reserve speeds up a node that fetches a whole era from few peers.
@@ -145,7 +148,7 @@ func newPeerBudget(validatorCount int, isValidator bool, shared *sharedBudgets) 
 }
 
 func computeValidatorRates(validatorCount int) (byteRate, messageRate int) {
-	return max(totalByteRate/validatorCount, minByteRate), max(totalMessageRate/validatorCount, minMessageRate)
+	return max(totalByteRate*min(runtime.GOMAXPROCS(0), maxRateFactor)/validatorCount, minByteRate), max(totalMessageRate/validatorCount, minMessageRate)
 }
 
 // setValidatorCount adapts the budget of a validator to a grown set.

@@ -22,7 +22,10 @@ import (
 
 // buildConfig returns the shipped defaults with the scenario's settings, the overrides and the node's addresses.
 func (h *host) buildConfig(node *scenario.Node) (config.Config, error) {
-	values := map[string]string{"storage.disk_cap": h.plan.DiskCap.String(), "consensus.threshold_percent": fmt.Sprint(node.Group.Threshold)}
+	values := map[string]string{
+		"storage.disk_cap": h.plan.DiskCap.String(), "consensus.threshold_percent": fmt.Sprint(node.Group.Threshold),
+		"runtime.memory_limit": (h.plan.MemoryCap / 4 * 3).String(),
+	}
 	for _, override := range h.ConfigOverrides {
 		key, value, found := strings.Cut(override, "=")
 		if !found {
