@@ -22,8 +22,8 @@ const (
 // runLoop is the only goroutine that calls the replica. Each iteration:
 //
 //  1. hands over a bounded batch of live messages, and bulk messages if time is left;
-//  2. calls Advance, which verifies the batch, sends, and starts or completes the worker's job;
-//  3. waits for a message, a client's transfer, the worker or the replica's deadline.
+//  2. calls Advance, which verifies the batch, sends, and starts or completes the workers' jobs;
+//  3. waits for a message, a client's transfer, a worker or the replica's deadline.
 //
 // Sends are flushed after steps 1 and 2 on this goroutine, because on one core
 // no other goroutine runs until this one blocks.
@@ -74,7 +74,7 @@ func (n *node) waitForWork(ctx context.Context, timer *time.Timer) bool {
 		select {
 		case <-requestSignal:
 			// A job that hangs counts as a loop that does not respond. The request waits for its end.
-			if n.worker.hasRunLongerThan(snapshotTimeout) {
+			if n.workers.hasRunLongerThan(snapshotTimeout) {
 				sendSignal(requestSignal)
 				requestSignal = nil
 			} else {
@@ -87,7 +87,7 @@ func (n *node) waitForWork(ctx context.Context, timer *time.Timer) bool {
 		case <-ctx.Done():
 		case <-n.mesh.Live.GetSignal():
 		case <-n.pendingSignal:
-		case <-n.worker.doneSignal:
+		case <-n.workers.doneSignal:
 		case <-timer.C:
 		}
 		return ctx.Err() == nil

@@ -14,7 +14,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -103,7 +102,7 @@ type node struct {
 	process       transport.Process
 	catchUpServer *catchup.Server
 	rpcHandler    *rpc.Handler
-	worker        *worker
+	workers       *workerSet
 	profiler      *stageProfiler
 	events        eventLog
 	inspector     inspector
@@ -276,15 +275,12 @@ func (n *node) openReplica(ctx context.Context) error {
 	cryptorand.Read(replicaConfig.Entropy[:])
 	observerWork := newObserverWorkQueue()
 	replicaConfig.QueueObserverWork, n.services = observerWork.queueWork, append(n.services, observerWork.runJobs)
-	n.worker = startWorker()
-	// On one CPU, other goroutines run at each handoff and delay the own unit (journal/decisions/core-effects.md).
-	if runtime.GOMAXPROCS(0) > 1 {
-		replicaConfig.Worker = n.worker
-	}
+	n.workers = newWorkerSet()
+	replicaConfig.NewWorker = n.workers.startWorker
 	if n.replica, err = replica.Open(replicaConfig, n.getTime()); err != nil {
-		return errors.Join(err, n.worker.Close())
+		return errors.Join(err, n.workers.Close())
 	}
-	n.closers = append(n.closers, n.replica.Close, n.worker.Close)
+	n.closers = append(n.closers, n.replica.Close, n.workers.Close)
 	n.payments.SetLostHeight(n.replica.GetLostHeight())
 	if err := n.replica.ReportRecoveredState(); err != nil {
 		return err

@@ -99,7 +99,7 @@ func (s *chainState) buildReplicaConfig(store *blockstore.Store, replicated appl
 		Network: s.home.Network, PublicKey: s.home.Key.GetPublicKey(), Signer: s.home.Key, Verifier: s.verifier,
 		FS: storage.OSFS{}, Directory: s.home.GetPath(home.SigningDirectory), Store: store, Application: replicated, Transport: peers,
 		Listener: replica.NoListener{}, Profiler: replica.NoProfiler{}, Reads: freshness.NoReads{},
-		Worker: replica.InlineWorker{}, QueueObserverWork: replica.RunWorkInline,
+		NewWorker: replica.NewInlineWorker, QueueObserverWork: replica.RunWorkInline,
 		Connections: offlineConnections{}, IsRetired: s.home.IsRetired(),
 		UplinkBytesPerSecond: s.home.Config.Peers.UplinkMbit * 1_000_000 / 8,
 		Threshold:            chain.Percent(settings.ThresholdPercent), Timing: settings.GetTiming(), Seed: rand.Uint64(), Logger: logger,

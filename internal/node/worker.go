@@ -1,56 +1,85 @@
 package node
 
 import (
+	"runtime"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/replica"
 )
+
+// maxQueuedJobs exceeds the jobs that a replica has in one queue.
+const maxQueuedJobs = 64
+
+// workerSet holds the goroutines of the replica's stages. Its methods belong to the loop.
+type workerSet struct {
+	workers []*worker
+	// doneSignal wakes the loop after each job.
+	doneSignal chan struct{}
+	goroutines sync.WaitGroup
+}
 
 // worker implements replica.Worker with one goroutine.
 type worker struct {
 	jobs chan func()
-	// doneSignal wakes the loop after each job.
-	doneSignal chan struct{}
-	isDone     atomic.Bool
-	goroutine  sync.WaitGroup
-	// startTime is that of the unfinished job, or zero. It belongs to the loop.
-	startTime time.Time
+	// results has one element for each job that has returned.
+	results chan struct{}
+	// startTimes belong to the unfinished jobs, oldest first.
+	startTimes []time.Time
 }
 
-func startWorker() *worker {
-	w := &worker{jobs: make(chan func(), 1), doneSignal: make(chan struct{}, 1)}
-	w.goroutine.Go(func() {
-		for work := range w.jobs {
+func newWorkerSet() *workerSet { return &workerSet{doneSignal: make(chan struct{}, 1)} }
+
+// startWorker is a replica.Config.NewWorker.
+func (s *workerSet) startWorker() replica.Worker {
+	// On one CPU, other goroutines run at each handoff and delay the own unit (journal/decisions/core-effects.md).
+	if runtime.GOMAXPROCS(0) == 1 {
+		return replica.InlineWorker{}
+	}
+	started := &worker{jobs: make(chan func(), maxQueuedJobs), results: make(chan struct{}, maxQueuedJobs)}
+	s.workers = append(s.workers, started)
+	s.goroutines.Go(func() {
+		for work := range started.jobs {
 			work()
-			w.isDone.Store(true)
-			sendSignal(w.doneSignal)
+			started.results <- struct{}{}
+			sendSignal(s.doneSignal)
 		}
 	})
-	return w
+	return started
 }
 
 func (w *worker) Start(work func()) (hasReturned bool) {
-	w.startTime = time.Now()
+	w.startTimes = append(w.startTimes, time.Now())
 	w.jobs <- work
 	return false
 }
 
 func (w *worker) TryFinish() bool {
-	if !w.isDone.Swap(false) {
+	if len(w.results) == 0 {
 		return false
 	}
-	w.startTime = time.Time{}
+	w.Finish()
 	return true
 }
 
-// hasRunLongerThan reports whether the unfinished job, if any, is older than duration.
-func (w *worker) hasRunLongerThan(duration time.Duration) bool {
-	return !w.startTime.IsZero() && time.Since(w.startTime) > duration
+func (w *worker) Finish() {
+	<-w.results
+	w.startTimes = slices.Delete(w.startTimes, 0, 1)
 }
 
-// Close waits for the running job.
-func (w *worker) Close() error {
-	close(w.jobs)
-	w.goroutine.Wait()
+// hasRunLongerThan reports whether an unfinished job is older than duration.
+func (s *workerSet) hasRunLongerThan(duration time.Duration) bool {
+	return slices.ContainsFunc(s.workers, func(checked *worker) bool {
+		return len(checked.startTimes) != 0 && time.Since(checked.startTimes[0]) > duration
+	})
+}
+
+// Close waits for the queued jobs.
+func (s *workerSet) Close() error {
+	for _, closed := range s.workers {
+		close(closed.jobs)
+	}
+	s.goroutines.Wait()
 	return nil
 }

@@ -84,6 +84,7 @@ func TestBlockThatIsExecutedButNotStoredGivesNoNegativeResult(t *testing.T) {
 	block := pooltest.NewBlock(node.store.GetLastCommit(), payload.GetBytes())
 	commit, outcomes, err := node.GetApplication().Execute(block, payload)
 	node.checkError(err)
+	node.GetApplication().PublishExecution(&commit, payload, outcomes)
 
 	node.submitRequest(t.Context(), api.SubmitRequest{Transfers: []transfer.Transfer{sent}, Threshold: 33, Timeout: time.Millisecond}).
 		expectResult(api.StatusUnknown, api.ReasonTimeout)

@@ -167,6 +167,7 @@ func New(config Config) *Service {
 		Network: config.Network, Ledger: config.Ledger, Verifier: config.Verifier,
 		Budget: mempool.NewBudget(time.Now), OnPending: config.OnPending,
 	})
+	service.recentBlocks.minBlockCount = minCachedBlocks
 	service.pool.SetSourceHashFunc(config.GetSourceHash)
 	service.application = &paymentApplication{Executor: config.Ledger, Pool: service.pool, service: service}
 	service.report.Store(&report{refusalReason: api.ReasonCatchingUp})
@@ -286,8 +287,13 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 		ordered.tree = a.service.config.Ledger.TakeOutcomeTree()
 	}
 	a.service.recentBlocks.putBlock(ordered)
-	a.service.waiters.queueRemovals(commit.Height, ordered, a.service.pool.RemoveExecuted(&commit, executed, outcomes))
 	return commit, outcomes, nil
+}
+
+// PublishExecution implements application.Executor. The cache always has its last block.
+func (a *paymentApplication) PublishExecution(commit *chain.Commit, payload application.Payload, outcomes []byte) {
+	removals := a.service.pool.RemoveExecuted(commit, payload.(*ledger.Payload), outcomes)
+	a.service.waiters.queueRemovals(commit.Height, a.service.recentBlocks.getBlock(commit.Height), removals)
 }
 
 // OnAppend implements blockstore.Observer. It postpones indexing, because the time

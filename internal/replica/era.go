@@ -284,6 +284,7 @@ func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.
 
 // adoptCheckpoint leaves the era for the one after the verified checkpoint.
 func (r *Replica) adoptCheckpoint(checkpoint *chain.Checkpoint) {
+	r.drainStages()
 	r.cancelCheckpointRequest()
 	if r.isRunning && r.config.Store.GetLastCommit() == checkpoint.Certificate.Commit {
 		r.skipEraEnd(checkpoint)
@@ -294,6 +295,7 @@ func (r *Replica) adoptCheckpoint(checkpoint *chain.Checkpoint) {
 
 // startCatchUp stops the core and fetches certified blocks up to at least target, which may be nil.
 func (r *Replica) startCatchUp(target *chain.Checkpoint) {
+	r.drainStages()
 	if !r.catchUp.IsActive() {
 		r.counters.CatchUps++
 	}

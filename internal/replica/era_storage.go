@@ -75,6 +75,7 @@ func (r *Replica) completeSave(checkpoint *chain.Checkpoint, err error) {
 
 // finishEra starts the era after the checkpoint that the running core has completed.
 func (r *Replica) finishEra(checkpoint *chain.Checkpoint) {
+	r.drainStages()
 	if r.restoreCheckpoint(); r.err != nil {
 		return
 	}

@@ -67,7 +67,7 @@ func newConfig(t testing.TB, blocks *blockstoretest.Chain, height chain.Height) 
 		GetWallTime: func() chain.Timestamp { return testkit.StartTime },
 		Network:     blocks.Network, PublicKey: signer.PublicKey, Signer: signer, Verifier: testkit.Verifier{}, FS: node.FS, Directory: signingDirectory,
 		Store: node.Store, Application: node.App, Transport: host, Connections: host, Listener: host,
-		Reads: freshness.NoReads{}, Worker: InlineWorker{}, Profiler: NoProfiler{}, QueueObserverWork: RunWorkInline,
+		Reads: freshness.NoReads{}, NewWorker: NewInlineWorker, Profiler: NoProfiler{}, QueueObserverWork: RunWorkInline,
 		Threshold: chain.NetworkThreshold, Timing: consensus.GetDefaultTiming(), Logger: slog.New(slog.DiscardHandler),
 	}, host
 }

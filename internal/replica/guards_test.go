@@ -140,7 +140,7 @@ func TestForgedPayloadPenalizesTheProposerAfterTheVote(t *testing.T) {
 	if vote := f.core.GetDAG().GetLatest(f.self).Vote; vote.ID != block.ID || len(penalties.causes) != 0 {
 		t.Fatalf("vote is %s and penalties are %v, expected a vote for the unchecked block", vote.ID, penalties.causes)
 	}
-	_, err := f.Advance(f.jobs.speculateAt)
+	_, err := f.Advance(f.stages.speculateAt)
 	testutil.RequireNoError(t, err)
 	penalties.requireOnly(t, f.leader, chain.ErrInvalid)
 }

@@ -235,6 +235,7 @@ func (r *Replica) replayLog() (signing.Home, error) {
 
 // reloadCore replaces a running core by the one that a restart would yield, because a core begins only once.
 func (r *Replica) reloadCore() {
+	r.drainStages()
 	r.noteHalt()
 	r.logAcceptedUnits()
 	if r.syncLog(); r.err != nil {

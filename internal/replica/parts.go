@@ -91,7 +91,7 @@ func (r *Replica) handlePart(sender chain.ValidatorIndex, message *wire.Part) {
 	r.payloads.parts.addPart(&part{sender: sender, round: message.Round, hash: chain.HashPayload(encoded), encoded: encoded})
 }
 
-// startPartCheck starts to decode and verify the part of the awaited leader, and reports whether there was one.
+// startPartCheck starts to decode and verify the part of the awaited leader, and reports whether that has completed.
 func (r *Replica) startPartCheck() bool {
 	leader, _ := r.core.FindLeader()
 	checked := r.payloads.parts.findSentPart(leader, r.core.GetRound())
@@ -101,7 +101,7 @@ func (r *Replica) startPartCheck() bool {
 	checked.isChecked = true
 	var payload application.Payload
 	var err error
-	r.startJob(StageValidatePayload, func() { payload, err = r.config.Application.ValidatePayload(checked.encoded) }, func() {
+	return r.queueJob(&r.stages.verify, StageValidatePayload, nil, func() { payload, err = r.config.Application.ValidatePayload(checked.encoded) }, func() {
 		// The check of a block that names an invalid part decides what follows.
 		if err == nil {
 			checked.payload = payload
@@ -109,7 +109,6 @@ func (r *Replica) startPartCheck() bool {
 			r.recordFailure(fmt.Errorf("check a part of round %d: %w", checked.round, err))
 		}
 	})
-	return true
 }
 
 func isPayloadFault(err error) bool {
@@ -176,9 +175,16 @@ func (r *Replica) handlePartResponse(peer chain.ValidatorIndex, response *wire.P
 	r.peers.Payloads.RecordResponse(r.now, hash, transport.PeerID(peer), outcome)
 }
 
-// joinPayload returns the payload of block from a complete citation. It changes nothing, so a job may call it.
-func (c *partCitation) joinPayload(executor application.Executor, block *chain.Block) (application.Payload, error) {
-	parts := append(slices.Clone(c.parts), &part{encoded: c.remainder})
+// copyParts returns the parts of a complete citation, and then its remainder.
+func (c *partCitation) copyParts() (parts []part) {
+	for _, cited := range c.parts {
+		parts = append(parts, *cited)
+	}
+	return append(parts, part{encoded: c.remainder})
+}
+
+// joinParts returns the payload of block. It changes nothing, so a job may call it.
+func joinParts(executor application.Executor, parts []part, block *chain.Block) (application.Payload, error) {
 	byteCount := 0
 	for _, cited := range parts {
 		byteCount += len(cited.encoded) - application.MaxJoinOverhead

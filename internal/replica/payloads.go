@@ -35,6 +35,9 @@ type payloadEntry struct {
 	citation *partCitation
 	// isLogged is set if encoded was validated before a restart.
 	isLogged, isInvalid bool
+	// jobCount is the number of queued jobs that read the payload.
+	jobCount        int
+	hasSignatureJob bool
 	// requestAt is the earliest time of the first request.
 	requestAt time.Duration
 }
@@ -82,7 +85,7 @@ func (r *Replica) releasePayloads(height chain.Height) {
 		if entry.height > height {
 			continue
 		}
-		if payload, isReleasable := entry.payload.(releasablePayload); isReleasable {
+		if payload, isReleasable := entry.payload.(releasablePayload); isReleasable && entry.jobCount == 0 {
 			payload.Release()
 		}
 		if len(entry.encoded) != 0 {
@@ -110,7 +113,7 @@ func (e *payloadEntry) needsCheck() bool {
 func (r *Replica) loadPayload(block *dag.Block) bool {
 	entry := r.acquirePayload(block)
 	if entry.needsCheck() {
-		r.completeCheck(r.checkPayload(entry))
+		r.completeCheck(r.prepareCheck(entry)())
 	}
 	return entry.payload != nil
 }
@@ -201,27 +204,33 @@ func (r *Replica) offerPayload(added payloadOffer) {
 	r.payloads.offers = append(r.payloads.offers, added)
 }
 
-// payloadCheck is the result of checkPayload.
+// payloadCheck is the result of the function of prepareCheck.
 type payloadCheck struct {
 	entry   *payloadEntry
+	isJoin  bool
 	payload application.Payload
 	err     error
 }
 
-// checkPayload changes nothing in the replica, so a job may call it.
-func (r *Replica) checkPayload(entry *payloadEntry) payloadCheck {
+// prepareCheck returns a function that reads nothing of the replica, so a job may call it.
+func (r *Replica) prepareCheck(entry *payloadEntry) func() payloadCheck {
 	if entry.encoded == nil {
-		payload, err := entry.citation.joinPayload(r.config.Application, entry.header)
-		return payloadCheck{entry, payload, err}
+		parts, header := entry.citation.copyParts(), entry.header
+		return func() payloadCheck {
+			payload, err := joinParts(r.config.Application, parts, header)
+			return payloadCheck{entry, true, payload, err}
+		}
 	}
-	check := r.config.Application.ValidatePayload
+	check, encoded := r.config.Application.ValidatePayload, entry.encoded
 	if entry.isLogged {
 		check = r.config.Application.DecodePayload
 	} else if entry.header.Rules >= chain.RulesVersion1 {
 		check = r.config.Application.PrecheckPayload
 	}
-	payload, err := check(entry.encoded)
-	return payloadCheck{entry, payload, err}
+	return func() payloadCheck {
+		payload, err := check(encoded)
+		return payloadCheck{entry, false, payload, err}
+	}
 }
 
 func (r *Replica) completeCheck(check payloadCheck) {

@@ -55,8 +55,9 @@ type Config struct {
 	Entropy  [32]byte
 	Logger   *slog.Logger
 	Listener Listener
-	Worker   Worker
-	Profiler Profiler
+	// NewWorker is called once for each queue of jobs.
+	NewWorker func() Worker
+	Profiler  Profiler
 	// QueueObserverWork runs work, which holds size bytes, on another goroutine or drops it.
 	QueueObserverWork func(size int, work func())
 	// GetWallTime returns the local clock, for block times.
@@ -123,6 +124,7 @@ type Replica struct {
 	eraChange           eraState
 	payloads            payloadState
 	jobs                jobState
+	stages              stageState
 	reports             reportState
 	proofs              proofState
 	recovery            continuityState
@@ -152,6 +154,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		assembler: broadcast.NewAssembler(config.Network, config.Verifier),
 		traffic:   make([]PeerTraffic, count), peakForks: make([]int, count), relayBudgets: newRelayBudgets(config.Network),
 	}
+	r.stages, r.jobs.worker = newStageState(config.NewWorker), config.NewWorker()
 	r.scheduler = scheduler.New(r.validators.Weights, config.Transport)
 	r.scheduler.SetRoundTripFunc(config.Connections.MeasureRoundTrip)
 	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
@@ -234,7 +237,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	case r.ReportRecoveredState() != nil:
 	case r.jobs.running == nil:
 		r.advanceComponents()
-	case r.config.Worker.TryFinish():
+	case r.jobs.worker.TryFinish():
 		r.completeJob()
 		// A completion that has sent messages sets the deadline, so that the transport writes them first.
 		if r.jobs.running == nil && r.deadline != now {
@@ -271,6 +274,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 
 // advanceComponents runs catch-up and then the core or the observer, until a job or a send ends the step.
 func (r *Replica) advanceComponents() {
+	r.completeFinishedJobs()
 	r.handleDeferredEvents()
 	if r.err == nil {
 		deadline, err := r.catchUp.Advance(r.now)
@@ -338,6 +342,10 @@ func (r *Replica) advanceCore() bool {
 	r.sendOutput(&output)
 	if output.Checkpoint != nil || r.runTasks(&output.Tasks) {
 		return true
+	}
+	// A blocked round is due at once, but only the end of a job can continue it.
+	if output.IsBlocking && r.stages.hasJobs() {
+		return false
 	}
 	r.deadline = min(r.deadline, output.Deadline)
 	if r.err == nil && r.proofs.hasUnsynced {

@@ -42,7 +42,7 @@ type Listener interface {
 	// OnEarlyProof gives a block's first summit proof of the network threshold, before it is logged or the block
 	// is executed. Each signer has synced its unit, so the proof holds whatever this node loses.
 	OnEarlyProof(proof *chain.SummitProof)
-	// OnSpeculation follows the first Application.Speculate of a block, while no job runs. The block may lose.
+	// OnSpeculation follows the first Application.Speculate of a block, on the same goroutine. The block may lose.
 	// collector is expected to have its summit proof first.
 	OnSpeculation(block *chain.Block, payload application.Payload, collector chain.ValidatorIndex)
 }
@@ -57,9 +57,11 @@ const (
 	StageVerifyUnits     Stage = "verify_units"
 	StageConsensus       Stage = "consensus"
 	StageValidatePayload Stage = "validate_payload"
+	StageVerifyPayload   Stage = "verify_payload"
 	StageBuildPayload    Stage = "build_payload"
 	StagePreparePayload  Stage = "prepare_payload"
 	StageExecute         Stage = "execute"
+	StageStore           Stage = "store"
 	StageSpeculate       Stage = "speculate"
 	StageSync            Stage = "fsync"
 	StageBroadcast       Stage = "broadcast"

@@ -11,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
 // host implements consensus.Host.
@@ -28,84 +29,140 @@ func (h host) HasPending() bool {
 
 func (h host) IsConnected(validator chain.ValidatorIndex) bool { return h.isConnected(validator) }
 
-// runTasks starts the most urgent of tasks, and reports whether the core has got or will get a
-// completion event. The core repeats the others.
+// runTasks starts what it can of tasks, most urgent first. The core repeats the others. It returns true if the
+// core has got a completion event, or if a disk job has started.
 func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
+	if r.acquirePayloads(tasks.Payloads) {
+		return true
+	}
+	// Work that pauses the core waits until the own unit has left, unless that unit needs its result.
+	stages, mayPauseCore := &r.stages, tasks.NeedsCommits || !tasks.IsBlocking
+	if len(tasks.FinalBlocks) != 0 && !stages.isExecuting() && (mayPauseCore || stages.areConcurrent) {
+		r.startExecution(tasks.FinalBlocks[0])
+	}
+	if r.err != nil || (r.isSpeculationDue(tasks) && r.startSpeculation(tasks.SpeculativeBlocks)) {
+		return true
+	}
+	switch {
+	case stages.unstored != nil && mayPauseCore:
+		r.storeExecutedBlock(r.startJob)
+	case stages.verify.hasJob(StageValidatePayload), tasks.NeedsCommits && stages.hasJobs():
+		return false
+	case tasks.Build != nil:
+		r.core.HandleBuiltPayload(*tasks.Build, r.buildPayload(tasks.Build))
+	case r.core.IsCollecting():
+		r.preparePayload()
+		return false
+	default:
+		return !tasks.IsBlocking && (len(tasks.SpeculativeBlocks) == 0 || stages.execute.hasJob(StageSpeculate)) && r.startPartCheck()
+	}
+	return true
+}
+
+// acquirePayloads checks or fetches the payloads of blocks, and reports whether the core has got news of one.
+func (r *Replica) acquirePayloads(blocks []*dag.Block) (hasProgress bool) {
 	var unchecked []*payloadEntry
-	hasProgress := false
 	r.payloads.missing, r.payloads.missingParts = r.payloads.missing[:0], r.payloads.missingParts[:0]
-	for _, block := range tasks.Payloads {
+	for _, block := range blocks {
 		if entry := r.acquirePayload(block); entry.needsCheck() {
 			unchecked = append(unchecked, entry)
 		} else if r.core.HandlePayload(block, entry.payload != nil) {
 			hasProgress = true
 		}
 	}
-	// Execution waits until the own unit has left, unless that unit needs its result.
-	mayExecute := tasks.NeedsCommits || !tasks.IsBlocking
-	switch {
-	case len(unchecked) != 0:
-		r.startPayloadChecks(unchecked)
-	case hasProgress:
-	case mayExecute && len(tasks.FinalBlocks) != 0:
-		r.startExecution(tasks.FinalBlocks[0])
-	case tasks.NeedsCommits && len(tasks.SpeculativeBlocks) != 0:
-		r.startSpeculation(tasks.SpeculativeBlocks)
-	case tasks.Build != nil:
-		r.core.HandleBuiltPayload(*tasks.Build, r.buildPayload(tasks.Build))
-	case r.core.IsCollecting():
-		// A proposal attests nothing, so the leader speculates after its broadcast.
-		r.preparePayload()
-		return false
-	case len(tasks.SpeculativeBlocks) != 0 && mayExecute && r.hasReached(r.jobs.speculateAt):
-		r.startSpeculation(tasks.SpeculativeBlocks)
-	default:
-		return !tasks.IsBlocking && len(tasks.SpeculativeBlocks) == 0 && r.startPartCheck()
-	}
-	return true
+	return (len(unchecked) != 0 && !r.stages.verify.hasJob(StageValidatePayload) && r.startPayloadChecks(unchecked)) || hasProgress
 }
 
-func (r *Replica) startPayloadChecks(entries []*payloadEntry) {
-	checks := make([]payloadCheck, len(entries))
-	r.startJob(StageValidatePayload, func() {
-		for index, entry := range entries {
-			checks[index] = r.checkPayload(entry)
+func (r *Replica) isSpeculationDue(tasks *consensus.Tasks) bool {
+	// A concurrent speculation may follow the one final block that is in the queue already.
+	followsFinalBlocks := len(tasks.FinalBlocks) == 0 || (len(tasks.FinalBlocks) == 1 && r.stages.areConcurrent)
+	switch {
+	case len(tasks.SpeculativeBlocks) == 0 || !followsFinalBlocks || r.stages.execute.hasJob(StageSpeculate):
+		return false
+	case tasks.NeedsCommits:
+		return true
+	case tasks.Build != nil || r.core.IsCollecting():
+		// A proposal attests nothing, so a leader with one processor speculates after its broadcast.
+		return r.stages.areConcurrent
+	default:
+		return (r.stages.areConcurrent || !tasks.IsBlocking) && r.hasReached(r.stages.speculateAt)
+	}
+}
+
+func (r *Replica) startPayloadChecks(entries []*payloadEntry) (hasCompleted bool) {
+	runChecks, checks := make([]func() payloadCheck, len(entries)), make([]payloadCheck, len(entries))
+	for index, entry := range entries {
+		runChecks[index] = r.prepareCheck(entry)
+	}
+	return r.queueJob(&r.stages.verify, StageValidatePayload, nil, func() {
+		for index, runCheck := range runChecks {
+			checks[index] = runCheck()
 		}
 	}, func() {
 		// Validators that share the core are about to confirm the same block.
-		r.jobs.speculateAt = r.now + r.estimator.GetEstimate()/4
+		r.stages.speculateAt = r.now + r.estimator.GetEstimate()/4
 		for _, check := range checks {
-			r.completeCheck(check)
-			r.core.HandlePayload(r.core.GetDAG().FindBlock(check.entry.header.ID), check.entry.payload != nil)
+			// Meanwhile another block may have become final at this height, or the whole payload may have replaced the parts.
+			if entry := check.entry; entry.needsCheck() && check.isJoin == (entry.encoded == nil) && r.payloads.entries[entry.header.ID] == entry {
+				r.completeCheck(check)
+				r.core.HandlePayload(r.core.GetDAG().FindBlock(entry.header.ID), entry.payload != nil)
+			}
 		}
 	})
 }
 
+// startExecution sets r.stages.unstored in its completion.
 func (r *Replica) startExecution(block *dag.Block) {
-	payload := r.payloads.entries[block.ID].payload
-	var commit chain.Commit
+	entry, state := r.payloads.entries[block.ID], r.config.Application
+	payload := entry.payload
+	var record *blockstore.Record
 	var err error
-	r.startJob(StageExecute, func() { commit, err = r.executeBlock(block, payload) }, func() {
-		r.recordFailure(err)
-		if err == nil {
-			r.releasePayloads(block.Height)
-			r.core.HandleExecuted(block, commit)
+	r.queueJob(&r.stages.execute, StageExecute, []*payloadEntry{entry}, func() { record, err = executor.ApplyBlock(state, block.Header, payload, nil) }, func() {
+		if err != nil {
+			r.recordFailure(fmt.Errorf("execute block %d: %w", block.Height, err))
+			return
 		}
+		state.PublishExecution(&record.Commit, payload, record.Outcomes)
+		r.stages.unstored = &executedBlock{block, record}
 	})
 }
 
-func (r *Replica) startSpeculation(blocks []*dag.Block) {
-	payloads := r.listUnexecutedPayloads(blocks[len(blocks)-1])
+// storeExecutedBlock passes the storing of r.stages.unstored to runDiskJob.
+func (r *Replica) storeExecutedBlock(runDiskJob func(stage Stage, work, complete func())) {
+	executed := r.stages.unstored
+	var err error
+	runDiskJob(StageStore, func() { err = r.config.Store.Append(executed.record) }, func() {
+		if r.stages.unstored = nil; err != nil {
+			r.recordFailure(fmt.Errorf("store block %d: %w", executed.block.Height, err))
+			return
+		}
+		r.releasePayloads(executed.block.Height)
+		r.core.HandleExecuted(executed.block, executed.record.Commit)
+	})
+}
+
+// speculatedBlock has what the job of a speculation needs of the core.
+type speculatedBlock struct {
+	header    *chain.Block
+	payload   application.Payload
+	isNew     bool
+	collector chain.ValidatorIndex
+}
+
+func (r *Replica) startSpeculation(blocks []*dag.Block) (hasCompleted bool) {
+	entries, inputs := make([]*payloadEntry, len(blocks)), make([]speculatedBlock, len(blocks))
+	for index, block := range blocks {
+		entry := r.payloads.entries[block.ID]
+		entries[index], inputs[index] = entry, speculatedBlock{block.Header, entry.payload, !r.core.HasCommit(block), r.core.FindProofCollector(block)}
+		r.startSignatureCheck(entry)
+	}
 	var commits []chain.Commit
 	var err error
-	r.startJob(StageSpeculate, func() { commits, err = r.speculateBlocks(blocks, payloads) }, func() {
+	return r.queueJob(&r.stages.execute, StageSpeculate, entries, func() { commits, err = r.speculateBlocks(inputs) }, func() {
 		r.recordFailure(err)
 		for index := range commits {
-			if !r.core.HasCommit(blocks[index]) {
-				r.config.Listener.OnSpeculation(blocks[index].Header, payloads[index], r.core.FindProofCollector(blocks[index]))
-			}
 			r.core.HandleSpeculated(blocks[index], &commits[index])
-			if proposer := blocks[index].Header.Proposer; payloads[index].IsVoid() && proposer != r.self && index == len(blocks)-1 {
+			if proposer := blocks[index].Header.Proposer; inputs[index].payload.IsVoid() && proposer != r.self && index == len(blocks)-1 {
 				cause := fmt.Errorf("%w: block %d has a wrong signature", chain.ErrInvalid, blocks[index].Height)
 				r.penalizePeer(transport.PeerID(proposer), cause)
 			}
@@ -116,18 +173,30 @@ func (r *Replica) startSpeculation(blocks []*dag.Block) {
 	})
 }
 
+// startSignatureCheck lets the other processors check the signatures while the speculation reads the accounts.
+// The bound on the queue also keeps a backlog from delaying the next payload.
+func (r *Replica) startSignatureCheck(entry *payloadEntry) {
+	stages, payload := &r.stages, entry.payload
+	if stages.areConcurrent && !entry.hasSignatureJob && len(entry.encoded) != 0 && len(stages.verify.jobs) < maxVerifyJobs {
+		entry.hasSignatureJob = true
+		r.queueJob(&stages.verify, StageVerifyPayload, []*payloadEntry{entry}, func() { r.config.Application.CheckSignatures(payload) }, func() {})
+	}
+}
+
 // speculateBlocks returns the commits of blocks, up to the first that the application refuses.
-func (r *Replica) speculateBlocks(blocks []*dag.Block, payloads []application.Payload) ([]chain.Commit, error) {
+func (r *Replica) speculateBlocks(blocks []speculatedBlock) ([]chain.Commit, error) {
 	var commits []chain.Commit
-	for index, block := range blocks {
-		commit, ok, err := r.config.Application.Speculate(block.Header, payloads[index])
+	for _, block := range blocks {
+		commit, ok, err := r.config.Application.Speculate(block.header, block.payload)
 		if err != nil {
-			return nil, fmt.Errorf("execute block %d speculatively: %w", block.Height, err)
+			return nil, fmt.Errorf("execute block %d speculatively: %w", block.header.Height, err)
 		}
 		if !ok {
 			break
 		}
-		commits = append(commits, commit)
+		if commits = append(commits, commit); block.isNew {
+			r.config.Listener.OnSpeculation(block.header, block.payload, block.collector)
+		}
 	}
 	return commits, nil
 }
@@ -138,25 +207,17 @@ func (r *Replica) recoverExecution() {
 		if r.err != nil || !r.loadPayload(block) {
 			return
 		}
-		_, err := r.executeBlock(block, r.payloads.entries[block.ID].payload)
-		r.recordFailure(err)
+		if _, err := executor.New(r.config.Application, r.config.Store).ExecuteBlock(block.Header, r.payloads.entries[block.ID].payload, nil); err != nil {
+			r.recordFailure(fmt.Errorf("execute block %d: %w", block.Height, err))
+		}
 		r.releasePayloads(block.Height)
 	}
-}
-
-// executeBlock executes and stores the next final block.
-func (r *Replica) executeBlock(block *dag.Block, payload application.Payload) (chain.Commit, error) {
-	commit, err := executor.New(r.config.Application, r.config.Store).ExecuteBlock(block.Header, payload, nil)
-	if err != nil {
-		return commit, fmt.Errorf("execute block %d: %w", block.Height, err)
-	}
-	return commit, nil
 }
 
 // listUnexecutedPayloads returns the loaded payloads up to head, oldest first. It returns none if
 // head is nil or does not extend the last executed block.
 func (r *Replica) listUnexecutedPayloads(head *dag.Block) (payloads []application.Payload) {
-	executed := r.config.Store.GetLastCommit()
+	executed := r.getExecutedCommit()
 	if head == nil || head.GetAncestor(executed.Height).ID != executed.BlockID {
 		return nil
 	}

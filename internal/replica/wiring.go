@@ -36,6 +36,9 @@ func (r *Replica) NewCatchUpServer() *catchup.Server {
 // InlineWorker runs each job on the replica's goroutine.
 type InlineWorker struct{}
 
+// NewInlineWorker is a Config.NewWorker.
+func NewInlineWorker() Worker { return InlineWorker{} }
+
 // Start implements Worker.
 func (InlineWorker) Start(work func()) (hasReturned bool) {
 	work()
@@ -44,6 +47,9 @@ func (InlineWorker) Start(work func()) (hasReturned bool) {
 
 // TryFinish implements Worker.
 func (InlineWorker) TryFinish() bool { return true }
+
+// Finish implements Worker.
+func (InlineWorker) Finish() {}
 
 // RunWorkInline is a Config.QueueObserverWork without a queue.
 func RunWorkInline(_ int, work func()) { work() }

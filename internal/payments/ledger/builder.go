@@ -52,7 +52,7 @@ func (b *PayloadBuilder) AddWithAccounts(t *transfer.Transfer, id chain.Hash, ac
 	if len(encoded) > b.maxBytes {
 		return false
 	}
-	b.payload, b.bodies = Payload{encoded: encoded, entries: append(b.payload.entries, entry)}, bodies
+	b.payload.encoded, b.payload.entries, b.bodies = encoded, append(b.payload.entries, entry), bodies
 	return true
 }
 
@@ -86,7 +86,7 @@ func (b *PayloadBuilder) Build() *Payload {
 	}
 	// chain.MaxPayloadLimit / minEntrySize fits in 16 bits.
 	binary.BigEndian.PutUint16(b.payload.encoded[1:], uint16(b.Len()))
-	b.payload.signatures = signaturesValid
+	b.payload.signatures.verdict.Store(signaturesValid)
 	return &b.payload
 }
 

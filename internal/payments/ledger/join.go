@@ -11,7 +11,8 @@ import (
 
 // JoinPayloads implements application.Executor. Each account keeps the form that its part gives it.
 func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload, error) {
-	joined := &Payload{signatures: signaturesValid}
+	joined := new(Payload)
+	joined.signatures.verdict.Store(signaturesValid)
 	entryCount, maxBytes := 0, 0
 	for _, part := range parts {
 		part := part.(*Payload)
@@ -21,8 +22,8 @@ func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload
 		if part.encoded[0] != payloadVersion {
 			return nil, fmt.Errorf("%w part: version is %d, expected %d", chain.ErrInvalid, part.encoded[0], payloadVersion)
 		}
-		if part.signatures != signaturesValid {
-			joined.signatures = signaturesUnchecked
+		if part.signatures.verdict.Load() != signaturesValid {
+			joined.signatures.verdict.Store(signaturesUnchecked)
 		}
 		entryCount, maxBytes = entryCount+len(part.entries), maxBytes+len(part.encoded)+application.MaxJoinOverhead
 	}

@@ -2,33 +2,49 @@ package ledger
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
-// signatureState is what is known of a payload's signatures.
-type signatureState uint8
-
+// The values of signatureState.verdict.
 const (
-	signaturesUnchecked signatureState = iota
+	signaturesUnchecked uint32 = iota
 	signaturesValid
 	// signaturesInvalid means that at least one is wrong.
 	signaturesInvalid
 )
 
+// signatureState is what is known of a payload's signatures.
+type signatureState struct {
+	verdict atomic.Uint32
+	// checkMutex makes a second caller of CheckSignatures wait for the verdict of the first.
+	checkMutex sync.Mutex
+}
+
 // AdoptCommit implements application.Payload. A void block has no outcomes.
 func (p *Payload) AdoptCommit(commit *chain.Commit) {
-	if commit.OutcomeCount != 0 && p.signatures == signaturesUnchecked {
-		p.signatures = signaturesValid
+	if commit.OutcomeCount != 0 {
+		p.signatures.verdict.CompareAndSwap(signaturesUnchecked, signaturesValid)
 	}
 }
 
 // IsVoid implements application.Payload.
-func (p *Payload) IsVoid() bool { return p.signatures == signaturesInvalid }
+func (p *Payload) IsVoid() bool { return p.signatures.verdict.Load() == signaturesInvalid }
+
+// CheckSignatures implements application.Executor.
+func (l *Ledger) CheckSignatures(payload application.Payload) { l.checkSignatures(payload.(*Payload)) }
+
+// PublishExecution implements application.Executor. A ledger alone has no pool.
+func (l *Ledger) PublishExecution(*chain.Commit, application.Payload, []byte) {}
 
 // checkSignatures verifies the signatures of payload, unless their state is known.
 func (l *Ledger) checkSignatures(payload *Payload) {
-	if payload.signatures != signaturesUnchecked {
+	payload.signatures.checkMutex.Lock()
+	defer payload.signatures.checkMutex.Unlock()
+	if payload.signatures.verdict.Load() != signaturesUnchecked {
 		return
 	}
 	batch := signatureBatches.Get().(*signatureBatch)
@@ -41,10 +57,11 @@ func (l *Ledger) checkSignatures(payload *Payload) {
 		entry := &payload.entries[index]
 		batch.checks[index] = entry.FillSignatureCheck(entry.ID, &batch.messages[index])
 	}
-	payload.signatures = signaturesInvalid
+	verdict := signaturesInvalid
 	if l.config.Verifier.VerifyAll(batch.checks) {
-		payload.signatures = signaturesValid
+		verdict = signaturesValid
 	}
+	payload.signatures.verdict.Store(verdict)
 }
 
 // applyPayload returns the outcomes of payload. From rules version 1 on, a wrong signature drops

@@ -19,12 +19,12 @@ type Payload interface {
 	// AdoptCommit states the certified or stored commit of the payload's block, so that execution
 	// can omit the signature checks.
 	AdoptCommit(commit *chain.Commit)
-	// IsVoid reports whether execution has found a wrong signature, and so has dropped every entry.
+	// IsVoid reports whether execution has found a wrong signature, and so has dropped every entry. It is safe for concurrent use.
 	IsVoid() bool
 }
 
-// Application is everything that a replica needs. Unless stated otherwise, one
-// goroutine calls all methods.
+// Application is everything that a replica needs. The replica's goroutine calls the Pool and PublishExecution.
+// Execute and Speculate run one at a time, possibly on another goroutine, and the methods that decode or check a payload on any.
 type Application interface {
 	Executor
 	Pool
@@ -47,10 +47,14 @@ type Executor interface {
 	// signatures. Its size differs from their sum by at most MaxJoinOverhead for each part. The result is the one that
 	// PrecheckPayload gives for its bytes, and an error wraps chain.ErrInvalid. Any goroutine may call it.
 	JoinPayloads(parts ...Payload) (Payload, error)
+	// CheckSignatures makes the signature checks of payload ahead of Execute or Speculate, or beside them. They run only once.
+	CheckSignatures(payload Payload)
 	// Execute applies the block at the height after GetLastCommit. It returns the
 	// commit and the encoded outcomes, which the block store keeps beside the
 	// payload. An error is fatal.
 	Execute(block *chain.Block, payload Payload) (commit chain.Commit, outcomes []byte, err error)
+	// PublishExecution passes the results of Execute to the pool and its clients, before the block is stored.
+	PublishExecution(commit *chain.Commit, payload Payload, outcomes []byte)
 	// Speculate returns the commit that Execute will return for block, and changes nothing that any
 	// other method or a reader can observe. The parent of block is the last executed block or one of
 	// the chain that was last speculated. If ok is false, more blocks must be executed first. An error

@@ -70,20 +70,29 @@ func (e Executor) replayBlocks() error {
 func (e Executor) ExecuteBlock(
 	block *chain.Block, payload application.Payload, certified *chain.Commit,
 ) (chain.Commit, error) {
-	if certified != nil {
-		payload.AdoptCommit(certified)
-	}
-	commit, outcomes, err := e.state.Execute(block, payload)
+	record, err := ApplyBlock(e.state, block, payload, certified)
 	if err != nil {
 		return chain.Commit{}, err
 	}
+	e.state.PublishExecution(&record.Commit, payload, record.Outcomes)
+	return record.Commit, e.store.Append(record)
+}
+
+// ApplyBlock is the first step of ExecuteBlock. The caller publishes and stores the result before it applies another block.
+func ApplyBlock(state application.Executor, block *chain.Block, payload application.Payload, certified *chain.Commit) (*blockstore.Record, error) {
+	if certified != nil {
+		payload.AdoptCommit(certified)
+	}
+	commit, outcomes, err := state.Execute(block, payload)
+	if err != nil {
+		return nil, err
+	}
 	if certified != nil && commit != *certified {
-		return chain.Commit{}, fmt.Errorf(
+		return nil, fmt.Errorf(
 			"a quorum certified commit hash %s at height %d, but this node computed %s; %s",
 			certified.ComputeHash(), block.Height, commit.ComputeHash(), blockstore.LedgerRepair)
 	}
-	record := &blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes}
-	return commit, e.store.Append(record)
+	return &blockstore.Record{Commit: commit, Block: block, Payload: payload.GetBytes(), Outcomes: outcomes}, nil
 }
 
 // FinishRestore replaces the state by a complete snapshot and continues the store from it.

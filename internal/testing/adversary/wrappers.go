@@ -74,11 +74,11 @@ type wrappedApplication struct {
 	attacker *Attacker
 }
 
-func (w wrappedApplication) Execute(block *chain.Block, payload application.Payload) (chain.Commit, []byte, error) {
-	if block.PayloadSize != 0 {
+func (w wrappedApplication) PublishExecution(commit *chain.Commit, payload application.Payload, outcomes []byte) {
+	if len(payload.GetBytes()) != 0 {
 		w.attacker.lastPayload = payload
 	}
-	return w.Application.Execute(block, payload)
+	w.Application.PublishExecution(commit, payload, outcomes)
 }
 
 func (w wrappedApplication) CollectForward(unexecuted []application.Payload) []byte {

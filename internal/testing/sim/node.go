@@ -84,7 +84,7 @@ type incarnation struct {
 	application *testkit.Application
 	timerAt     time.Duration
 	timerID     uint32
-	worker      worker
+	workers     []*worker
 	processRecord
 }
 
@@ -162,7 +162,7 @@ func (n *node) openComponents() (err error) {
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), Connections: endpoint{n}, TakesOver: n.spec.TakesOver,
-		GetWallTime: n.getWallTime, Worker: n.getWorker(), Profiler: replica.NoProfiler{}, QueueObserverWork: replica.RunWorkInline,
+		GetWallTime: n.getWallTime, NewWorker: n.newWorker, Profiler: replica.NoProfiler{}, QueueObserverWork: replica.RunWorkInline,
 	}, 0)
 	if err != nil {
 		return err

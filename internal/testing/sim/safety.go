@@ -96,7 +96,7 @@ func (n *node) inspectOutgoing(message []byte) {
 		return
 	}
 	// A node relays the shards of other leaders while a job syncs its own unit.
-	if kind == wire.KindShard && n.worker.work != nil {
+	if kind == wire.KindShard && n.hasDiskJob() {
 		shard, err := broadcast.DecodeShard(n.run.network, message)
 		if err == nil && shard.Key.Leader != chain.ValidatorIndex(n.key) {
 			return
@@ -240,7 +240,7 @@ func (n *node) checkStep() {
 	if !n.isHonest() {
 		return
 	}
-	if n.hasFailedOperation() {
+	if n.hasFailedOperation() && !n.hasUntakenResult() {
 		n.recordViolation(CheckDurability, "kept running after a failed disk operation")
 	}
 	n.timerStreak++

@@ -12,10 +12,13 @@ import (
 func TestValidatorRelaysShardsWhileItsJobRuns(t *testing.T) {
 	t.Parallel()
 	scenario := newLongEraScenario(16)
-	// Jobs are so slow that a broadcast finds some relays in one.
 	scenario.MaxJobDelay, scenario.MinDuration = 100*time.Millisecond, 3*time.Second
 	relayedCount := 0
 	scenario.script = func(r *run) {
+		// The others need not wait for these three, whose disk jobs outlast a round.
+		for _, slow := range r.nodes[1:4] {
+			slow.extraJobDelay = 500 * time.Millisecond
+		}
 		// Blocks of this size are coded.
 		for index := range 30 {
 			r.runAt(time.Duration(index)*50*time.Millisecond, func() {
@@ -23,13 +26,13 @@ func TestValidatorRelaysShardsWhileItsJobRuns(t *testing.T) {
 			})
 		}
 		r.dropsMessage = func(sender, _ *node, message []byte) bool {
-			if message[0] == wire.KindShard && sender.worker.completesAt > r.now {
+			if message[0] == wire.KindShard && sender.hasDiskJob() {
 				relayedCount++
 			}
 			return false
 		}
 	}
 	if runChecked(t, scenario); relayedCount == 0 {
-		t.Error("no shard was relayed during a job")
+		t.Error("no shard was relayed during a disk job")
 	}
 }

@@ -56,6 +56,12 @@ func (a *Application) Speculate(block *chain.Block, payload application.Payload)
 	return result.commit, true, nil
 }
 
+// CheckSignatures implements application.Executor. It leaves the check to execution.
+func (a *Application) CheckSignatures(application.Payload) {}
+
+// PublishExecution implements application.Executor. The pool reads the executed entries itself.
+func (a *Application) PublishExecution(*chain.Commit, application.Payload, []byte) {}
+
 func (a *Application) findSpeculated(blockID chain.Hash) int {
 	return slices.IndexFunc(a.speculated, func(other speculatedBlock) bool { return other.commit.BlockID == blockID })
 }

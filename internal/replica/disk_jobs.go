@@ -1,41 +1,22 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// Payload checks, execution and syncs are jobs: a Worker runs them, and the next Advance after
-// their completion takes the result.
+// A disk job owns the log and the store's writes. The core pauses for it, while the other stages continue.
 //
 // Invariants:
-//  1. At most one job runs at a time. It owns the application, the log and the store's writes.
-//  2. Meanwhile the replica relays and assembles shards. It defers every other event, in order,
+//  1. Meanwhile the replica relays and assembles shards. It defers every other event, in order,
 //     and does not advance the core, so no unit leaves before its sync.
-//  3. Only an output of the core starts a job on the worker, as the last action of its Advance.
+//  2. Only an output of the core starts a disk job on the worker, as the last action of its Advance.
 
 // From either of these limits on, the replica tells its caller to deliver no more messages.
 const (
 	maxDeferredEvents = 1024
 	maxDeferredBytes  = 4 << 20
 )
-
-// Worker runs the jobs of one replica. Only the replica's goroutine calls its methods.
-type Worker interface {
-	// Start begins work. Unless it has returned already, the caller of the replica calls Advance once it has.
-	Start(work func()) (hasReturned bool)
-	// TryFinish returns true, and makes the worker idle, if work has returned.
-	TryFinish() bool
-}
-
-type job struct {
-	stage Stage
-	begin time.Duration
-	// complete takes the result, on the replica's goroutine.
-	complete func()
-}
 
 // deferredEvent is a message, or a new connection if encoded is nil.
 type deferredEvent struct {
@@ -44,20 +25,19 @@ type deferredEvent struct {
 }
 
 type jobState struct {
+	worker Worker
 	// running is nil unless the worker is busy.
 	running        *job
 	deferredEvents []deferredEvent
 	deferredBytes  int
 	// hasPostponedTasks is set if the core's last output started a sync instead of its tasks.
 	hasPostponedTasks bool
-	// speculateAt is the earliest time for a speculation that no unit waits for.
-	speculateAt time.Duration
 }
 
-// startJob runs work and then complete. With an InlineWorker, both have run when it returns.
+// startJob runs work as a disk job, and then complete. With an InlineWorker, both have run when it returns.
 func (r *Replica) startJob(stage Stage, work, complete func()) {
 	r.openJob(stage, complete)
-	if r.config.Worker.Start(work) {
+	if r.jobs.worker.Start(work) {
 		r.completeJob()
 	}
 }

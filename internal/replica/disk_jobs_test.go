@@ -24,8 +24,10 @@ func (w *stepWorker) TryFinish() bool {
 	return true
 }
 
+func (w *stepWorker) Finish() { w.work() }
+
 func startEmptyJob(r *Replica) {
-	r.config.Worker = new(stepWorker)
+	r.jobs.worker = new(stepWorker)
 	r.startJob(StageSync, func() {}, func() {})
 }
 
