@@ -20,6 +20,9 @@ const (
 // A leader postpones an early era end until verdictRounds after a poor turn, by about maxVerdictWaitBlocks at most.
 const verdictRounds, maxVerdictWaitBlocks = 6, 12
 
+// leaseWaitBlocks is the number of blocks by which a block that is full of lease requests postpones an early era end.
+const leaseWaitBlocks = 3
+
 // turn is a round and a rank in its schedule.
 type turn struct {
 	round chain.Round
@@ -153,8 +156,17 @@ func (c *Core) isVerdictPending(parent *dag.Block) bool {
 	if earlier.Header != nil && earlier.Leases.AllowsEraEnd(earlier.Header.Round) {
 		return false
 	}
-	return slices.Index(c.leaders, c.config.Self) != 0 ||
+	return slices.Index(c.leaders, c.config.Self) != 0 || c.awaitsLeaseRequests(parent) ||
 		slices.ContainsFunc(c.poorTurns, func(poor turn) bool { return poor.round+verdictRounds > c.round })
+}
+
+// awaitsLeaseRequests reports whether more requests are pending than a block on parent holds, or whether a recent block was full.
+// Validators that have resumed their leases, and get no grant, must find a stall again in the next era.
+func (c *Core) awaitsLeaseRequests(parent *dag.Block) bool {
+	isFull := func(requests []*chain.LeaseRequest) bool { return len(requests) == chain.MaxBlockLeaseRequests }
+	recent := parent.ListAbove(max(parent.Height, leaseWaitBlocks) - leaseWaitBlocks)
+	return isFull(parent.Leases.SelectRequests(c.config.Host.ListLeaseRequests())) ||
+		slices.ContainsFunc(recent, func(block *dag.Block) bool { return isFull(block.Header.LeaseRequests) })
 }
 
 // scoreChain brings the scoreboard to the chain that ends in head.

@@ -70,7 +70,7 @@ func (r *Replica) advanceSigning() {
 		return
 	}
 	output := r.signing.Advance(r.now, signing.Input{
-		CertifiedHeight: r.getLatestCertifiedHeight(), IsCurrent: r.isAbleToVote(), IsDisplaced: r.standby.isActive,
+		CertifiedHeight: r.getLatestCertifiedHeight(), IsCurrent: r.isAbleToVote(), IsDisplaced: r.standby.isActive || r.awaitsRemainingPeers(),
 	})
 	r.deadline = min(r.deadline, output.Deadline)
 	if output.IsRolledBack {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -15,6 +16,8 @@ const (
 	leaseForwarderCount = 2
 	// maxLeaseForwardRate limits the requests that a node passes on in a second, for all requesters together.
 	maxLeaseForwardRate = 2
+	// minLeaseLeaderCount is the least number of rounds whose leaders get the request of a resumed validator.
+	minLeaseLeaderCount = 8
 )
 
 // leaseRequests holds the requests that wait for a block. Each receiver proposes them in its own turn, so a
@@ -34,11 +37,34 @@ func (r *Replica) sendLeaseRequest(request *chain.LeaseRequest, peerCount int) {
 		return
 	}
 	r.leaseRequests.pool.AddRequest(r.now, request)
+	if r.signing.GetState() == signing.StateResumed {
+		r.sendToNextLeaders(request)
+		return
+	}
 	peers := r.listRecipients()
 	for index, peer := range peers[:min(peerCount, len(peers))] {
 		mustForward := index < leaseForwarderCount && len(peers) < r.validators.Len()-1
 		r.sendMessage(peer, r.era, &wire.LeaseRequest{Request: request, MustForward: mustForward})
 	}
+}
+
+// sendToNextLeaders sends the request of a resumed validator. All validators resume together after a power loss,
+// and a message from each to each would take their processors for as long as 20 rounds.
+func (r *Replica) sendToNextLeaders(request *chain.LeaseRequest) {
+	var leaders []chain.ValidatorIndex
+	firstRound := r.getNextOwnRound()
+	for offset := range max(minLeaseLeaderCount, 2*r.validators.Len()/chain.MaxBlockLeaseRequests) {
+		leader, found := r.core.FindFirstLeader(firstRound + chain.Round(offset))
+		if found && leader != r.self && !slices.Contains(leaders, leader) {
+			leaders = append(leaders, leader)
+			r.sendMessage(leader, r.era, &wire.LeaseRequest{Request: request})
+		}
+	}
+}
+
+// getNextOwnRound is also valid before the core has begun.
+func (r *Replica) getNextOwnRound() chain.Round {
+	return max(r.core.GetRound(), r.core.GetHighestRound(), 1)
 }
 
 // handleLeaseRequest takes a request from sender, or from a standby of sender, whose PeerID is then another.

@@ -38,13 +38,16 @@ const (
 // At every start a validator queries its peers for its own highest header:
 //  1. A response counts once a checkpoint proves the era that it claims.
 //  2. The validator waits for the responses of a quorum, which includes itself.
-//  3. It then waits a bounded time for the other peers, because its last unit went to only one.
+//  3. It then waits a bounded time for the other peers, because its last unit went to only one. Only a
+//     resumption needs that unit, so the start-up goes on meanwhile if the holders of leases are a quorum.
 //  4. It keeps querying the missing peers until it holds the lease or two eras have passed.
 //
 // The signing state machine repeats the query for as long as it needs reports.
 type startupQuery struct {
 	phase startupPhase
 	nonce uint64
+	// hasAwaitedPeers is set at the end of step 3.
+	hasAwaitedPeers bool
 	// repeatAt is the time of the next query. quorumAt is the start of awaitingRemainingPeers.
 	repeatAt, quorumAt, lastResponseAt time.Duration
 	// relayAt is the time of the next series of relayed queries.
@@ -201,7 +204,7 @@ func (r *Replica) advanceStartup() {
 	if startup.phase == awaitingQuorum && r.validators.IsQuorum(r.sumRespondedWeight()) {
 		startup.phase, startup.quorumAt = awaitingRemainingPeers, r.now
 	}
-	if startup.phase == awaitingRemainingPeers && r.hasReached(r.getRemainingPeersDeadline()) {
+	if startup.phase == awaitingRemainingPeers && (r.hasHolderQuorum() || !r.awaitsRemainingPeers()) {
 		r.finishStartup()
 	}
 	if !r.isStartupObsolete() {
@@ -214,7 +217,25 @@ func (r *Replica) finishStartup() {
 	r.startup.phase, r.startup.provenEra = startupComplete, r.getProvenEra()
 }
 
-// getRemainingPeersDeadline returns the end of awaitingRemainingPeers.
+// hasHolderQuorum reports whether the peers that have responded as holders can grant a lease without this validator.
+func (r *Replica) hasHolderQuorum() bool {
+	var weight chain.Weight
+	for index, response := range r.startup.responses {
+		if r.hasProvenResponse(chain.ValidatorIndex(index)) && response.HoldsLease {
+			weight += r.validators.Weights[index]
+		}
+	}
+	return r.validators.IsQuorum(weight)
+}
+
+// awaitsRemainingPeers reports whether step 3 is incomplete.
+func (r *Replica) awaitsRemainingPeers() bool {
+	startup := &r.startup
+	startup.hasAwaitedPeers = startup.hasAwaitedPeers || (startup.phase != awaitingQuorum && r.hasReached(r.getRemainingPeersDeadline()))
+	return !startup.hasAwaitedPeers
+}
+
+// getRemainingPeersDeadline returns the end of step 3.
 func (r *Replica) getRemainingPeersDeadline() time.Duration {
 	startup := &r.startup
 	deadline, limit := startup.quorumAt, startup.quorumAt+remainingPeersTimeout

@@ -157,3 +157,25 @@ func TestRebuildNeedsAResponseAndEveryReportedUnit(t *testing.T) {
 		t.Error("the home owns the lease after an incomplete rebuild")
 	}
 }
+
+func TestQuorumOfHoldersEndsTheStartupButNotTheWaitBeforeAResumption(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 7, 20, 1)
+	config, host := newConfig(t, blocks, 20)
+	createLog(t, config, logState{checkpoint: blocks.BuildCheckpoint(20)})
+	starting := openReplica(t, config)
+	respond := func(holdsLease bool) {
+		for peer := range transport.PeerID(5) {
+			deliverMessage(t, starting, peer+1, 2, &wire.StartupResponse{Nonce: starting.startup.nonce, HoldsLease: holdsLease})
+		}
+	}
+	if respond(true); !starting.isStarted() || host.sent[wire.KindLeaseRequest] == nil {
+		t.Fatalf("phase is %d with %+v, expected a lease request without the last peer", starting.startup.phase, starting.GetLeaseStatus())
+	}
+	if respond(false); starting.signing.MaySign() {
+		t.Fatal("the validator has resumed its lease before the last peer's response or the timeout")
+	}
+	_, err := starting.Advance(time.Millisecond + remainingPeersTimeout)
+	if err != nil || !starting.signing.MaySign() {
+		t.Errorf("%+v with error %v after the timeout, expected a resumption", starting.GetLeaseStatus(), err)
+	}
+}

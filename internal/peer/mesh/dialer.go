@@ -138,7 +138,9 @@ func (m *Mesh) getDialTime(target *peer) time.Duration {
 func (m *Mesh) finishDial(target *peer, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	target.isDialing = false
+	if target.isDialing = false; err == nil {
+		m.refundPromptDial(target, m.getTime())
+	}
 	if errors.Is(err, refusalVersion) && !errors.Is(target.dialError, refusalVersion) {
 		m.config.Logger.Warn("cannot connect to a validator", "peer", target.id, "error", err)
 	}

@@ -12,6 +12,8 @@ const (
 	maxOutboundHandshakes = 32
 	// congestionDelay is the network delay above which the handshake rate falls in proportion.
 	congestionDelay = 300 * time.Millisecond
+	// promptDialTime is the longest dial, with its handshake, that shows spare capacity at both ends and between them.
+	promptDialTime = 100 * time.Millisecond
 	// retriesPerRecovery is the number of retries that a connection to a previously unreachable peer
 	// allows beyond timing.retryRate. Retries grow exponentially as long as over 1 in 4 succeeds.
 	retriesPerRecovery = 4
@@ -177,6 +179,16 @@ func (m *Mesh) scheduleHandshakes(now time.Duration) (dials []*peer, nextTime ti
 // the network delay explains. A peer that is slower than that does not hold up the others.
 func (m *Mesh) renewHandshakeSlot(target *peer, now time.Duration) {
 	target.handshakeSlotExpiry = now + m.timing.handshakeSlotTime + 8*m.networkDelay
+}
+
+// refundPromptDial follows a successful dial. A prompt one does not count toward the urgent rate, once for each peer.
+// So a node that restarts alone connects as fast as its processor allows, and nodes that start together keep to the rate.
+// The caller holds m.mutex.
+func (m *Mesh) refundPromptDial(target *peer, now time.Duration) {
+	if !target.hasRefundedDial && now < m.urgentUntil && now-target.backoffStart <= promptDialTime {
+		target.hasRefundedDial = true
+		m.handshakePacer.fullTime -= m.timing.urgentHandshakeRate.interval
+	}
 }
 
 func takeCandidate(candidates *[]candidate) *peer {

@@ -316,3 +316,25 @@ func TestUrgentHandshakeRateOutlastsTheQuorum(t *testing.T) {
 		t.Errorf("%d connections after 3 s, expected %d", count, pacedValidatorCount-1)
 	}
 }
+
+func TestOnlyPromptFirstDialsExceedTheUrgentRate(t *testing.T) {
+	t.Parallel()
+	countDials := func(mesh *pacedMesh, dialTime time.Duration) int {
+		return mesh.runDials(500*time.Millisecond, func(target *peer) bool {
+			mesh.refundPromptDial(target, mesh.now+dialTime)
+			return true
+		})
+	}
+	slow, prompt := newPacedMesh(t, true), newPacedMesh(t, true)
+	limit := getEventLimit(slow.timing.urgentHandshakeRate, 500*time.Millisecond)
+	if slowCount, promptCount := countDials(slow, 2*promptDialTime), countDials(prompt, 0); slowCount > limit || promptCount != pacedValidatorCount-1 {
+		t.Fatalf("%d slow and %d prompt dials, expected at most %d and all %d", slowCount, promptCount, limit, pacedValidatorCount-1)
+	}
+	for _, target := range prompt.getPeers() {
+		target.connection.Store(nil)
+		target.failureCount = 0
+	}
+	if count := countDials(prompt, 0); count == 0 || count > limit {
+		t.Errorf("%d second dials, expected 1 to %d", count, limit)
+	}
+}

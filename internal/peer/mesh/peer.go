@@ -75,6 +75,8 @@ type peerState struct {
 	penaltyCount   uint64
 
 	isDialing bool
+	// hasRefundedDial is set once refundPromptDial has applied to the peer.
+	hasRefundedDial bool
 	// handshakeSlotExpiry is when the current dial stops counting toward maxOutboundHandshakes.
 	handshakeSlotExpiry time.Duration
 	// isUnreachable is true from a failed dial to the next connection.
