@@ -168,6 +168,7 @@ func New(config Config) *Service {
 		Budget: mempool.NewBudget(time.Now), OnPending: config.OnPending,
 	})
 	service.recentBlocks.minBlockCount = minCachedBlocks
+	config.Ledger.SetVerifiedFunc(service.pool.FindVerified)
 	service.pool.SetSourceHashFunc(config.GetSourceHash)
 	service.application = &paymentApplication{Executor: config.Ledger, Pool: service.pool, service: service}
 	service.report.Store(&report{refusalReason: api.ReasonCatchingUp})

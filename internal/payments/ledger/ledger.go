@@ -98,6 +98,8 @@ type Ledger struct {
 	config Config
 	limits limits
 	store  *store
+	// findVerified is nil unless SetVerifiedFunc was called.
+	findVerified func([]Entry) []bool
 	// damage is the first ErrCorrupt.
 	damage atomic.Pointer[error]
 	// unwrittenSnapshot is the snapshot that the running flush has hashed, or nil.

@@ -40,6 +40,10 @@ func (l *Ledger) CheckSignatures(payload application.Payload) { l.checkSignature
 // PublishExecution implements application.Executor. A ledger alone has no pool.
 func (l *Ledger) PublishExecution(*chain.Commit, application.Payload, []byte) {}
 
+// SetVerifiedFunc gives the ledger a function that marks the entries whose signatures this process has checked already.
+// It may return nil, and runs on any goroutine. The call must precede the first use of a payload.
+func (l *Ledger) SetVerifiedFunc(findVerified func([]Entry) []bool) { l.findVerified = findVerified }
+
 // checkSignatures verifies the signatures of payload, unless their state is known.
 func (l *Ledger) checkSignatures(payload *Payload) {
 	payload.signatures.checkMutex.Lock()
@@ -50,12 +54,17 @@ func (l *Ledger) checkSignatures(payload *Payload) {
 	batch := signatureBatches.Get().(*signatureBatch)
 	defer signatureBatches.Put(batch)
 	entryCount := len(payload.entries)
-	batch.checks = slices.Grow(batch.checks[:0], entryCount)[:entryCount]
+	batch.checks = slices.Grow(batch.checks[:0], entryCount)
 	batch.messages = slices.Grow(batch.messages[:0], entryCount)[:entryCount]
-	defer clear(batch.checks)
+	defer clear(batch.checks[:entryCount])
+	var isVerified []bool
+	if l.findVerified != nil {
+		isVerified = l.findVerified(payload.entries)
+	}
 	for index := range payload.entries {
-		entry := &payload.entries[index]
-		batch.checks[index] = entry.FillSignatureCheck(entry.ID, &batch.messages[index])
+		if entry := &payload.entries[index]; isVerified == nil || !isVerified[index] {
+			batch.checks = append(batch.checks, entry.FillSignatureCheck(entry.ID, &batch.messages[index]))
+		}
 	}
 	verdict := signaturesInvalid
 	if l.config.Verifier.VerifyAll(batch.checks) {
