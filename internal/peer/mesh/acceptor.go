@@ -143,6 +143,13 @@ func (m *Mesh) handleInbound(link *connection, pendingElement *list.Element) err
 		return err
 	}
 	if dialer == nil {
+		if slot := m.findReservedSlot(table, &received); slot != nil {
+			if !slot.handshakeLimiter.Allow() {
+				return refusalRate
+			}
+			m.admission.removePending(pendingElement)
+			return m.authenticateReservedObserver(link, slot)
+		}
 		leasedSlot, err := m.admitObserver(link.socket.getSource())
 		if err != nil {
 			return err
@@ -199,10 +206,10 @@ func (m *Mesh) readPreamble(source *socket) (preamble, error) {
 // findDialer returns the validator whose tag received has, or nil for an observer.
 func (m *Mesh) findDialer(table *peerTable, received *preamble) (*peer, error) {
 	switch {
-	case received.target != m.selfIndex:
-		return nil, refusalTarget
-	case received.dialer == observerIndex:
+	case received.dialer == observerIndex && (received.target == m.selfIndex || received.target == observerIndex):
 		return nil, nil
+	case received.target != m.selfIndex || m.isObserver():
+		return nil, refusalTarget
 	case received.dialer == m.selfIndex:
 		return nil, refusalSelf
 	case *table.network.Validators.GetKey(chain.ValidatorIndex(received.dialer)) != chain.VacantKey:

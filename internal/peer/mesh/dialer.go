@@ -183,15 +183,16 @@ func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 		versions: m.versions, chainID: m.config.Network.ChainID, dialer: m.selfIndex, target: uint16(target.id), session: m.session,
 		epoch: m.getNetwork().Epoch,
 	}
-	if !m.isObserver() {
-		key, err := target.getPreambleKey()
-		if err != nil {
-			return err
-		}
-		sent.tag = sent.computeTag(key)
+	if m.hasUpstreams() {
+		sent.target = observerIndex
 	}
+	key, err := target.getPreambleKey()
+	if err != nil {
+		return err
+	}
+	sent.tag = sent.computeTag(key)
 	link.socket.expectsRefusal = true
-	_, err := link.socket.Write(sent.encodePreamble())
+	_, err = link.socket.Write(sent.encodePreamble())
 	if err = errors.Join(err, link.socket.SetDeadline(time.Now().Add(m.timing.handshakeTimeout))); err != nil {
 		return fmt.Errorf("send preamble: %w", err)
 	}

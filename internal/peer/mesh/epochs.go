@@ -21,7 +21,7 @@ var errKeyRetired = errors.New("the peer's key has left the validator set")
 // peerTable holds the peers of one epoch. It is immutable.
 type peerTable struct {
 	network *chain.Network
-	// peers holds the validators and then, unless this node is an observer, the observer slots and one standby slot per validator.
+	// peers holds the validators or upstreams, the observer slots, the reserved slots and, unless this node is an observer, one standby slot per validator.
 	peers []*peer
 }
 
@@ -53,23 +53,34 @@ func (m *Mesh) buildTable(network *chain.Network, previous *peerTable, findAddre
 	validators, table := network.Validators, &peerTable{network: network}
 	for index := range chain.ValidatorIndex(validators.Len()) {
 		kept := previous.findPeer(transport.PeerID(index))
-		if kept == nil || kept.key != validators.Keys[index] {
+		if m.hasUpstreams() && kept == nil {
+			kept = m.newUpstream(transport.PeerID(index), validators.Len())
+		} else if !m.hasUpstreams() && (kept == nil || kept.key != validators.Keys[index]) {
 			kept = m.newValidator(validators, index, findAddress(index))
 		}
 		table.peers = append(table.peers, kept)
 	}
-	if m.isObserver() {
-		return table
+	slotCount := m.countObserverSlots()
+	if !m.isObserver() {
+		slotCount += validators.Len()
 	}
-	for offset := range m.config.MaxObservers + validators.Len() {
+	for offset := range slotCount {
 		id := transport.FirstObserverID + transport.PeerID(offset)
 		kept := previous.findPeer(id)
-		if kept == nil {
-			kept = m.newSlot(id, validators.Len(), offset >= m.config.MaxObservers)
+		switch reservedIndex := offset - m.config.MaxObservers; {
+		case kept != nil:
+		case reservedIndex >= 0 && reservedIndex < len(m.config.ReservedObservers):
+			kept = m.newKeyedPeer(id, m.config.ReservedObservers[reservedIndex], validators.Len())
+		default:
+			kept = m.newSlot(id, validators.Len(), reservedIndex >= 0)
 		}
 		table.peers = append(table.peers, kept)
 	}
 	return table
+}
+
+func (m *Mesh) countObserverSlots() int {
+	return m.config.MaxObservers + len(m.config.ReservedObservers)
 }
 
 // SetNetwork implements transport.Connections.

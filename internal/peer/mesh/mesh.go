@@ -2,8 +2,8 @@
 // TLS 1.3, and implements transport.Transport.
 //
 // Validators form a full mesh with one connection per pair, which either end
-// may dial. An observer dials a few validators and is never dialed. A
-// connection goes through these steps:
+// may dial. An observer dials a few validators, or its upstreams (upstreams.go), and only
+// observers dial it. A connection goes through these steps:
 //
 //  1. preamble.go, acceptor.go: a cleartext preamble names the chain and the
 //     dialer, so that a refusal costs no TLS handshake.
@@ -75,8 +75,11 @@ type Config struct {
 	// OnAddress, if set, is called when a validator has advertised a new address.
 	// It must not block.
 	OnAddress func(validator chain.ValidatorIndex, address string)
-	// MaxObservers limits the observers that are connected to a validator.
-	MaxObservers int
+	// MaxObservers limits the observers that are connected to this node, apart from those with a key in ReservedObservers.
+	MaxObservers      int
+	ReservedObservers []chain.PublicKey
+	// Upstreams, unless it is empty, replaces the validators as the nodes that an observer dials. A validator ignores it.
+	Upstreams []Upstream
 	// ComputeResponseAllowance returns the bytes beyond its rates that a peer may send for a catch-up request.
 	// The default is transport.MaxMessageSize.
 	ComputeResponseAllowance func(request []byte) int
@@ -174,9 +177,14 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
 	if index, found := validators.FindIndex(config.Key.GetPublicKey()); found {
-		m.selfIndex = uint16(index)
+		m.selfIndex, m.config.Upstreams = uint16(index), nil
 	} else {
-		m.config.MaxObservers = 0
+		if err := config.validateUpstreams(); err != nil {
+			return nil, err
+		}
+		if config.Listener == nil {
+			m.config.MaxObservers, m.config.ReservedObservers = 0, nil
+		}
 		// These intervals grow with the number of connections.
 		observerTiming := getDefaultTiming(observerConnectionCount)
 		m.timing.probeInterval, m.timing.urgentProbeInterval = observerTiming.probeInterval, observerTiming.urgentProbeInterval
@@ -283,6 +291,9 @@ func (m *Mesh) Penalize(id transport.PeerID, cause error) {
 // BanPeer disconnects a validator and refuses it until the process ends. It penalizes an observer.
 func (m *Mesh) BanPeer(id transport.PeerID) {
 	target := m.findPeer(id)
+	if target != nil && target.isValidator && m.hasUpstreams() {
+		return // The validator with that index is no peer.
+	}
 	if target == nil || !target.isValidator {
 		m.Penalize(id, errBlocked)
 		return

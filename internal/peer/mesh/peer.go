@@ -32,7 +32,8 @@ var (
 
 // peer is a validator, an observer slot or a standby slot. Its budget outlives its connections.
 type peer struct {
-	id          transport.PeerID
+	id transport.PeerID
+	// isValidator is also set in an upstream.
 	isValidator bool
 	// isLocalArbiter tells whether this node decides which connection the pair uses.
 	isLocalArbiter bool
@@ -105,12 +106,18 @@ func (m *Mesh) newSlot(id transport.PeerID, validatorCount int, hasValidatorBudg
 	return &peer{id: id, isLocalArbiter: true, jitter: rand.Float64(), budget: newPeerBudget(validatorCount, hasValidatorBudget, m.sharedBudgets)}
 }
 
-func (m *Mesh) newValidator(validators *chain.ValidatorSet, index chain.ValidatorIndex, address Address) *peer {
-	created, key := m.newSlot(transport.PeerID(index), validators.Len(), true), validators.Keys[index]
-	created.isValidator, created.key, created.address, created.isBlocked = true, key, address, validators.IsVacant(index)
-	created.isLocalArbiter = !m.isObserver() && isArbiter(m.selfIndex, uint16(index))
+// newKeyedPeer returns a peer whose key never changes, with the budgets of a validator.
+func (m *Mesh) newKeyedPeer(id transport.PeerID, key chain.PublicKey, validatorCount int) *peer {
+	created := m.newSlot(id, validatorCount, true)
+	created.key, created.handshakeLimiter = key, rate.NewLimiter(validatorHandshakeRate, validatorHandshakeBurst)
 	created.getPreambleKey = sync.OnceValues(func() ([]byte, error) { return derivePreambleKey(m.config.Key, key) })
-	created.handshakeLimiter = rate.NewLimiter(validatorHandshakeRate, validatorHandshakeBurst)
+	return created
+}
+
+func (m *Mesh) newValidator(validators *chain.ValidatorSet, index chain.ValidatorIndex, address Address) *peer {
+	created := m.newKeyedPeer(transport.PeerID(index), validators.Keys[index], validators.Len())
+	created.isValidator, created.address, created.isBlocked = true, address, validators.IsVacant(index)
+	created.isLocalArbiter = !m.isObserver() && isArbiter(m.selfIndex, uint16(index))
 	return created
 }
 

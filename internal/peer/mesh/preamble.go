@@ -18,7 +18,7 @@ const (
 	preambleMagic = "BLRS"
 	tagSize       = 16
 	preambleSize  = len(preambleMagic) + 2 + 32 + 2 + 2 + 8 + 4 + tagSize
-	// observerIndex stands for any key outside the validator set.
+	// observerIndex stands for any key outside the validator set, and as a target for any key.
 	observerIndex = 0xffff
 )
 

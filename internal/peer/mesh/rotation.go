@@ -11,7 +11,7 @@ func (m *Mesh) ReplacePeer(peer transport.PeerID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	link := m.findPeer(peer).connection.Load()
-	if connectedCount, _, _ := m.inspectObserverConnections(); m.isObserver() && link != nil && m.canRotate(connectedCount) {
+	if connectedCount, _, _ := m.inspectObserverConnections(); m.isObserver() && link != nil && link.peer.isValidator && m.canRotate(connectedCount) {
 		m.rotateConnection(m.getTime(), link)
 	}
 }
@@ -45,7 +45,7 @@ func (m *Mesh) releaseRotatedPeers(now time.Duration, connectedCount int) {
 	if !m.isUrgent.Load() || connectedCount >= observerConnectionCount {
 		return
 	}
-	for _, target := range m.getPeers() {
+	for _, target := range m.table.Load().getValidators() {
 		if rotatedAt := target.rotatedUntil - m.timing.rotationInterval; now < target.rotatedUntil && now >= rotatedAt+m.timing.dialTimeout {
 			target.rotatedUntil = now
 		}
@@ -58,7 +58,7 @@ func (m *Mesh) replaceUnresponsivePeers(now time.Duration) {
 	if connectedCount, dialCount, _ := m.inspectObserverConnections(); !m.canRotate(connectedCount + dialCount) {
 		return
 	}
-	for _, target := range m.getPeers() {
+	for _, target := range m.table.Load().getValidators() {
 		link := target.connection.Load()
 		if link != nil && link.path.isDrained && link.probeSent != 0 && now >= link.probeSent+m.timing.unresponsiveAfter+4*m.networkDelay {
 			m.rotateConnection(now, link)
@@ -67,12 +67,12 @@ func (m *Mesh) replaceUnresponsivePeers(now time.Duration) {
 }
 
 func (m *Mesh) canRotate(connectionCount int) bool {
-	return connectionCount >= observerConnectionCount && len(m.getPeers()) > observerConnectionCount
+	return connectionCount >= observerConnectionCount && m.getNetwork().Validators.Len() > observerConnectionCount && !m.hasUpstreams()
 }
 
 // inspectObserverConnections counts a connection that is closing as a dial.
 func (m *Mesh) inspectObserverConnections() (connectedCount, dialCount int, oldest *connection) {
-	for _, target := range m.getPeers() {
+	for _, target := range m.table.Load().getValidators() {
 		switch link := target.connection.Load(); {
 		case link != nil && link.ctx.Err() == nil:
 			connectedCount++

@@ -121,7 +121,7 @@ func (m *Mesh) selectSlot(validator *peer, link *connection) *peer {
 }
 
 func (m *Mesh) getStandbySlots() []*peer {
-	return m.getPeers()[m.getNetwork().Validators.Len()+m.config.MaxObservers:]
+	return m.getPeers()[m.getNetwork().Validators.Len()+m.countObserverSlots():]
 }
 
 // maintainStandbys closes the connections of the standbys that would get their validator's slot, and tells

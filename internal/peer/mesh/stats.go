@@ -33,6 +33,8 @@ type PeerStats struct {
 	ID          transport.PeerID
 	Key         chain.PublicKey
 	IsValidator bool
+	// IsUpstream is true for an element of Config.Upstreams, whose IsValidator is false.
+	IsUpstream bool
 	// IsStandby is true for a second process with a validator's key.
 	IsStandby bool
 	Address   string
@@ -85,7 +87,7 @@ func (m *Mesh) GetStats() Stats {
 	return stats
 }
 
-// ListPeers returns every other validator, and then the connected observers.
+// ListPeers returns every other validator or every upstream, and then the connected observers.
 func (m *Mesh) ListPeers() []PeerStats {
 	listed := make([]PeerStats, 0, len(m.getPeers()))
 	m.mutex.Lock()
@@ -97,7 +99,8 @@ func (m *Mesh) ListPeers() []PeerStats {
 			continue
 		}
 		stats := PeerStats{
-			ID: source.id, Key: source.key, IsValidator: source.isValidator, Address: source.address.HostPort,
+			ID: source.id, Key: source.key, IsValidator: source.isValidator && !m.hasUpstreams(), IsUpstream: source.isValidator && m.hasUpstreams(),
+			Address:   source.address.HostPort,
 			IsBlocked: source.isBlocked, HasBlockedLocal: link == nil && !source.isBlocked && errors.Is(source.dialError, refusalBlocked),
 			DialError: source.dialError, InboundError: source.inboundError, DisconnectError: source.disconnectError,
 			SentBytes: source.sentBytes.Load(), ReceivedBytes: source.receivedBytes.Load(), ReceivedCount: source.receivedCount.Load(),

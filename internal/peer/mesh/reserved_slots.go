@@ -1,0 +1,49 @@
+package mesh
+
+import (
+	"crypto/hmac"
+	"fmt"
+	"time"
+)
+
+// A reserved slot belongs to the observer with one key. Like a validator, that observer has its own handshake rate and read
+// budget, and proves its key with the tag of its preamble. So other observers can take neither from it.
+
+// getReservedSlots returns the slots of Config.ReservedObservers, which follow the other observer slots.
+func (m *Mesh) getReservedSlots(table *peerTable) []*peer {
+	return table.peers[table.network.Validators.Len()+m.config.MaxObservers:][:len(m.config.ReservedObservers)]
+}
+
+// findReservedSlot returns the slot whose tag received has, or nil.
+func (m *Mesh) findReservedSlot(table *peerTable, received *preamble) *peer {
+	for _, slot := range m.getReservedSlots(table) {
+		if key, err := slot.getPreambleKey(); err == nil {
+			if expected := received.computeTag(key); hmac.Equal(expected[:], received.tag[:]) {
+				return slot
+			}
+		}
+	}
+	return nil
+}
+
+// authenticateReservedObserver runs the handshake and installs the connection in slot.
+func (m *Mesh) authenticateReservedObserver(link *connection, slot *peer) error {
+	if err := link.socket.SetDeadline(time.Now().Add(m.timing.handshakeTimeout)); err != nil {
+		return err
+	}
+	key, err := m.runTLSHandshake(link)
+	if err != nil {
+		return err
+	}
+	if key != slot.key {
+		return fmt.Errorf("peer has key %s, expected %s", key, slot.key)
+	}
+	received, err := m.exchangeHellos(link, true)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	slot.address.HostPort = link.socket.RemoteAddr().String()
+	return m.installConnection(slot, link, received)
+}
