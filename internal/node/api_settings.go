@@ -33,7 +33,7 @@ func (n *node) newAPIScheduler() *quota.Scheduler {
 		return quota.NewScheduler(cmp.Or(cpuPercent, observerCPUPercent), processorCount)
 	}
 	scheduler := quota.NewScheduler(cmp.Or(cpuPercent, validatorCPUPercent), processorCount)
-	scheduler.IsConsensusBusy = n.payments.HasRecentTransfers
+	scheduler.GetTransferRate = n.payments.GetTransferRate
 	return scheduler
 }
 

@@ -3,8 +3,8 @@ package payments
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
@@ -21,8 +21,8 @@ const (
 	minCachedBlocks = 16
 	// blockOverhead is the size of an empty block in a blockCache, in transfers.
 	blockOverhead = 64
-	// busyBlockCount is the number of empty blocks after which the chain counts as idle.
-	busyBlockCount = 4
+	// rateBlockCount is the number of blocks that GetTransferRate covers.
+	rateBlockCount = 8
 )
 
 // orderedBlock holds the ids and outcomes of one executed block. Once shared it is immutable.
@@ -118,13 +118,20 @@ func (c *blockCache) putBlock(block *orderedBlock) {
 	}
 }
 
-// HasRecentTransfers reports whether one of the last few executed blocks has a transfer.
-func (s *Service) HasRecentTransfers() bool {
+// GetTransferRate returns the transfers per second of the last executed blocks.
+func (s *Service) GetTransferRate() float64 {
 	cache := &s.recentBlocks
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	heights := cache.order[max(0, len(cache.order)-busyBlockCount):]
-	return slices.ContainsFunc(heights, func(height chain.Height) bool { return len(cache.byHeight[height].ids) > 0 })
+	if len(cache.order) == 0 {
+		return 0
+	}
+	heights, transferCount := cache.order[max(0, len(cache.order)-rateBlockCount-1):], 0
+	for _, height := range heights[1:] {
+		transferCount += len(cache.byHeight[height].ids)
+	}
+	span := cache.byHeight[heights[len(heights)-1]].header.Commit.Time.Sub(cache.byHeight[heights[0]].header.Commit.Time)
+	return float64(transferCount) / max(span, time.Millisecond).Seconds()
 }
 
 // checkRetained returns an *api.PrunedError if the block at height is executed and not stored.
@@ -147,17 +154,32 @@ func (s *Service) translateStoreError(err error, height chain.Height) error {
 	return err
 }
 
-// readTransfers reads and decodes the stored block at height.
-func (s *Service) readTransfers(height chain.Height) (*blockstore.Record, []ledger.OrderedTransfer, error) {
+// readPayload reads and decodes the stored block at height. The caller should release the payload, which has one entry per outcome.
+func (s *Service) readPayload(height chain.Height) (*blockstore.Record, *ledger.Payload, error) {
 	record, err := s.store.ReadRecord(height)
 	if err != nil {
 		return nil, nil, s.translateStoreError(err, height)
 	}
-	transfers, err := s.config.Ledger.DecodeOrdered(record.Payload, record.Outcomes)
+	decoded, err := s.config.Ledger.DecodePayload(record.Payload)
 	if err != nil {
 		return nil, nil, fmt.Errorf("decode the stored block at height %d: %w", height, err)
 	}
-	return record, transfers, nil
+	payload := decoded.(*ledger.Payload)
+	if count := len(payload.GetEntries()); count != len(record.Outcomes) {
+		return nil, nil, fmt.Errorf("the stored block at height %d has %d outcomes for %d entries", height, len(record.Outcomes), count)
+	}
+	return record, payload, nil
+}
+
+// readTransfers returns the ordered transfers of the stored block at height.
+func (s *Service) readTransfers(height chain.Height) (*blockstore.Record, []ledger.OrderedTransfer, error) {
+	record, payload, err := s.readPayload(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer payload.Release()
+	transfers, err := payload.ListOrdered(record.Outcomes)
+	return record, transfers, err
 }
 
 func (s *Service) findCachedBlock(height chain.Height) *orderedBlock {
@@ -172,11 +194,14 @@ func (s *Service) loadBlock(height chain.Height) (*orderedBlock, error) {
 	if block := s.findCachedBlock(height); block != nil {
 		return block, nil
 	}
-	record, transfers, err := s.readTransfers(height)
+	record, payload, err := s.readPayload(height)
 	if err != nil {
 		return nil, err
 	}
-	return s.cacheBlock(record, transfers), nil
+	defer payload.Release()
+	block := s.buildOrderedBlock(record.Block, record.Commit, payload, record.Outcomes)
+	s.loadedBlocks.putBlock(block)
+	return block, nil
 }
 
 func (s *Service) cacheBlock(record *blockstore.Record, transfers []ledger.OrderedTransfer) *orderedBlock {

@@ -143,14 +143,18 @@ func (s *Service) fillPage(page *api.HistoryPage, request *api.HistoryRequest, c
 
 // visitAddresses passes each address whose history has an entry at height to visit.
 func (s *Service) visitAddresses(height chain.Height, visit func(*blockindex.Key)) error {
-	record, transfers, err := s.readTransfers(height)
+	record, payload, err := s.readPayload(height)
 	if err != nil {
 		return err
 	}
-	for index := range transfers {
-		ordered := &transfers[index]
+	defer payload.Release()
+	for index, outcome := range record.Outcomes {
+		if outcome == ledger.Dropped {
+			continue
+		}
+		ordered := &payload.GetEntries()[index]
 		visit((*blockindex.Key)(&ordered.Sender))
-		if proof.IsInHistory(&api.Entry{Outcome: ordered.Outcome, Transfer: &ordered.Transfer}, ordered.Recipient) {
+		if proof.IsInHistory(&api.Entry{Outcome: transfer.Outcome(outcome), Transfer: &ordered.Transfer}, ordered.Recipient) {
 			visit((*blockindex.Key)(&ordered.Recipient))
 		}
 	}

@@ -141,11 +141,15 @@ func (s *Service) ReadBlock(_ context.Context, height chain.Height, threshold ch
 		return nil, err
 	}
 	var block api.Block
-	if cached := s.findCachedBlock(height); cached != nil && (!withTransfers || len(cached.ids) == 0) {
-		block = cached.header
-		block.Entries = make([]api.Entry, len(cached.ids))
-		for index, id := range cached.ids {
-			block.Entries[index] = api.Entry{ID: id, Outcome: cached.outcomes[index]}
+	if cached := s.findCachedBlock(height); !withTransfers || (cached != nil && len(cached.ids) == 0) {
+		loaded, err := s.loadBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		block = loaded.header
+		block.Entries = make([]api.Entry, len(loaded.ids))
+		for index, id := range loaded.ids {
+			block.Entries[index] = api.Entry{ID: id, Outcome: loaded.outcomes[index]}
 		}
 	} else {
 		record, transfers, err := s.readTransfers(height)
@@ -155,10 +159,7 @@ func (s *Service) ReadBlock(_ context.Context, height chain.Height, threshold ch
 		block = buildHeader(record.Block, record.Commit)
 		block.Entries = make([]api.Entry, len(transfers))
 		for index := range transfers {
-			block.Entries[index] = (api.Entry{ID: transfers[index].ID, Outcome: transfers[index].Outcome})
-			if withTransfers {
-				block.Entries[index].Transfer = &transfers[index].Transfer
-			}
+			block.Entries[index] = api.Entry{ID: transfers[index].ID, Outcome: transfers[index].Outcome, Transfer: &transfers[index].Transfer}
 		}
 	}
 	block.Threshold = reached

@@ -20,8 +20,10 @@ const (
 	creditClientCount = 8
 	// maxCreditDeficit is the deficit of a class up to which a client with credit still runs.
 	maxCreditDeficit = 100 * time.Millisecond
-	// busyBulkFactor multiplies the cost of bulk reads while payments wait for the node's consensus work.
-	busyBulkFactor = 4
+	// While blocks carry transfers, bulk reads get readTimePerTransfer for each, which lets a few readers gain on
+	// the chain at any rate. They get at least their budget divided by maxBusyBulkFactor, and at most all of it.
+	readTimePerTransfer = 10 * time.Microsecond
+	maxBusyBulkFactor   = 4
 	// maxReadRate caps the budget of ClassIdle, in microseconds per second, because each refused call takes the pools' mutexes.
 	maxReadRate = 400_000
 )
@@ -51,13 +53,15 @@ var classLimits = [ClassCount]struct {
 // Within a class, the waiting client with the least usage goes first (start-time fair queuing).
 // A Scheduler is safe for concurrent use.
 type Scheduler struct {
-	// IsConsensusBusy may be set before the first task. It must not block.
-	IsConsensusBusy func() bool
+	// GetTransferRate returns the transfers per second of the last blocks. It may be set before the first task, and must not block.
+	GetTransferRate func() float64
 
 	startTime time.Time
 	seed      maphash.Seed
 	// spareThreshold is half the burst of ClassPayment, in microseconds.
 	spareThreshold int64
+	// bulkProcessors is the budget of ClassBulk, in processors.
+	bulkProcessors float64
 
 	mutex  sync.Mutex
 	queues [ClassCount]*classQueue
@@ -90,6 +94,9 @@ func NewScheduler(cpuPercent, processorCount int) *Scheduler {
 		burst := int64(float64(rate) * limits.burstWindow.Seconds())
 		if class == ClassPayment {
 			s.spareThreshold = burst / 2
+		}
+		if class == ClassBulk {
+			s.bulkProcessors = (time.Duration(rate) * time.Microsecond).Seconds()
 		}
 		queue := &classQueue{
 			credit:        maxClientCredit,
@@ -209,8 +216,10 @@ func (s *Scheduler) acquireSlot(task *Task, interrupt <-chan struct{}) bool {
 // chargeTask spends cost and frees slotCount slots.
 func (s *Scheduler) chargeTask(task *Task, now, cost time.Duration, slotCount int) {
 	queue, classCost := s.queues[task.class], cost
-	if task.class == ClassBulk && s.IsConsensusBusy != nil && s.IsConsensusBusy() {
-		classCost *= busyBulkFactor
+	if task.class == ClassBulk && s.GetTransferRate != nil {
+		if rate := s.GetTransferRate(); rate > 0 {
+			classCost = time.Duration(float64(cost) * min(max(s.bulkProcessors/(rate*readTimePerTransfer.Seconds()), 1), maxBusyBulkFactor))
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -17,7 +17,7 @@ func makeClient(index int) Client {
 type simulatedLoad struct {
 	class                       Class
 	goroutineCount, clientCount int
-	isConsensusBusy             bool
+	transfersPerSecond          float64
 	stepTime, pauseTime         time.Duration
 
 	// These are the results.
@@ -30,7 +30,7 @@ func runLoads(t *testing.T, loads ...*simulatedLoad) {
 	const duration = 20 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := NewScheduler(50, 1)
-		scheduler.IsConsensusBusy = func() bool { return loads[0].isConsensusBusy }
+		scheduler.GetTransferRate = func() float64 { return loads[0].transfersPerSecond }
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
 		var goroutines sync.WaitGroup
@@ -97,11 +97,12 @@ func TestReadsNeverDelayPayments(t *testing.T) {
 	}
 }
 
-func TestBulkReadsYieldToBusyConsensus(t *testing.T) {
-	reads := &simulatedLoad{class: ClassBulk, goroutineCount: 8, clientCount: 1, stepTime: time.Millisecond}
-	reads.isConsensusBusy = true
-	runLoads(t, reads)
-	expectShare(t, "bulk reads", reads, 0.035, 0.04)
+func TestBulkReadsYieldToConsensusButFollowItsRate(t *testing.T) {
+	for transfersPerSecond, share := range map[float64]float64{10: 0.0375, 3000: 0.0375, 11_000: 0.11, 200_000: 0.15} {
+		reads := &simulatedLoad{class: ClassBulk, goroutineCount: 8, clientCount: 1, stepTime: time.Millisecond, transfersPerSecond: transfersPerSecond}
+		runLoads(t, reads)
+		expectShare(t, fmt.Sprintf("bulk reads at %.0f transfers/s", transfersPerSecond), reads, 0.94*share, 1.06*share)
+	}
 }
 
 func TestAllClassesShareOneBudget(t *testing.T) {
