@@ -34,6 +34,8 @@ type chunkLeaves struct {
 	// values is nil if they are unknown. They are wrong for the leaves with a bit in changedBits.
 	values      [][8]uint32
 	changedBits []uint64
+	// hasManyChanges replaces changedBits.
+	hasManyChanges bool
 }
 
 // addChunks adds the chunks of g that c does not have. It adds none if chunks are too small to gain from their leaves.
@@ -53,6 +55,11 @@ func (c *leafCache) addChanges(view mergedView, next *layout) {
 	recordsPerChunk := AccountIndex(next.chunkSize / recordSize)
 	for number := range c.chunks {
 		first := AccountIndex(number) * recordsPerChunk
+		// Such a chunk is hashed whole, and a scan of its changes would delay every node at the same height.
+		if view.overlay.records.countRecords(first, first+recordsPerChunk) >= next.chunkSize/leafSize {
+			c.chunks[number].values, c.chunks[number].hasManyChanges = nil, true
+			continue
+		}
 		for index := range view.overlay.records.listRecords(first, first+recordsPerChunk) {
 			leaf := (index - first) / recordsPerLeaf
 			c.chunks[number].changedBits[leaf/64] |= 1 << (leaf % 64)
@@ -70,7 +77,7 @@ func (c *leafCache) findChunk(location chunkRange, chunkSize int) *chunkLeaves {
 
 // planHashing returns the pacer's cost of hashing a chunk of size bytes, and whether its leaves should be kept. l may be nil.
 func (l *chunkLeaves) planHashing(size int) (cost int, keepsLeaves bool) {
-	if l == nil {
+	if l == nil || l.hasManyChanges {
 		return size, false
 	}
 	for _, word := range l.changedBits {
@@ -103,7 +110,7 @@ func (c *leafCache) hashChunk(view mergedView, chunk []byte, location chunkRange
 	if keepsLeaves {
 		return c.hashAllLeaves(leaves, chunk), nil
 	} else if leaves != nil {
-		leaves.values = nil
+		leaves.values, leaves.hasManyChanges = nil, false
 		clear(leaves.changedBits)
 	}
 	return hashChunk(chunk), nil

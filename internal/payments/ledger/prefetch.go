@@ -14,16 +14,16 @@ func (l *Ledger) requestAccounts(entries []Entry, includesRecords bool) {
 	if !prefetcher.StartRequests(&l.store.missTracker) {
 		return
 	}
-	steps := []func(*layout, *statefile.Prefetcher, []AccountIndex){(*layout).addAddresses}
-	if includesRecords {
-		steps = append(steps, (*layout).addRecords)
-	}
 	var buffer indexBatch
-	for _, addPages := range steps {
+	for _, isRecords := range [...]bool{false, true} {
 		for batch := range slices.Chunk(entries, readBatchSize) {
 			// The read that follows reports any error.
 			_ = l.readTable(func(table *accountTable) error {
-				addPages(table.layout, &prefetcher, buffer.listAccounts(batch))
+				if !isRecords {
+					table.layout.addAddresses(&prefetcher, buffer.listAccounts(batch))
+				} else if includesRecords {
+					table.layout.addRecords(&prefetcher, buffer.listAccounts(batch))
+				}
 				return nil
 			})
 		}
