@@ -27,6 +27,7 @@ var generators = map[string]func(seed uint64, validatorCount int) *sim.Scenario{
 	"split-votes": sim.GenerateSplitVotes,
 	"attacks":     sim.GenerateAttackScenario,
 	"hostile-mix": sim.GenerateHostileMix,
+	"changes":     sim.GenerateChanges,
 	"deep-forks":  sim.GenerateDeepForks,
 }
 

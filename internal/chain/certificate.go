@@ -19,7 +19,9 @@ type Certificate struct {
 func (c *Certificate) GetThreshold(validators *ValidatorSet) Percent {
 	var weight Weight
 	for _, header := range c.Headers {
-		weight += validators.Weights[header.Creator]
+		if int(header.Creator) < validators.Len() {
+			weight += validators.Weights[header.Creator]
+		}
 	}
 	return validators.GetQuorumThreshold(weight)
 }
@@ -38,7 +40,7 @@ func cloneHeaders(headers []*Header) []*Header {
 }
 
 // Verify checks the certificate against the validators of network, and returns its threshold.
-// membership.History.FindSigners selects that epoch.
+// Network.FindSigners selects that epoch.
 func (c *Certificate) Verify(network *Network, verifier Verifier) (Percent, error) {
 	commitHash := c.Commit.ComputeHash()
 	checks := make([]SignatureCheck, len(c.Headers))

@@ -58,7 +58,7 @@ func (n *Network) BeginCommit(parent *Commit, block *Block) Commit {
 		SnapshotHeight: parent.SnapshotHeight, SnapshotRoot: parent.SnapshotRoot,
 	}
 	if block.Rules >= RulesVersion2 {
-		epoch := n.FindByHeight(block.Height)
+		epoch := n.GetLatest().FindByHeight(block.Height)
 		commit.IsExtended, commit.Time, commit.Epoch = true, block.Time, epoch.Epoch
 		commit.NextEpochHash = cmp.Or(block.NextEpochHash, epoch.GetEpochHash())
 	}

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 )
 
 // NetworkThreshold is the threshold that drives the finalized field of units
@@ -137,10 +138,25 @@ type Network struct {
 
 	// Membership is nil, or the *membership.State of this epoch, which this package cannot import.
 	Membership any
+	// Latest is nil, or the cell in which a node's epoch store publishes its latest epoch. All its epochs share it.
+	Latest *atomic.Pointer[Network]
 }
 
 // GetEpochHash returns EpochHash, or the hash of the validator set in epoch 0.
 func (n *Network) GetEpochHash() Hash { return cmp.Or(n.EpochHash, n.Validators.Hash) }
+
+// GetLatest returns the latest epoch that the node knows, for a component that outlives epochs. Without Latest it returns n.
+func (n *Network) GetLatest() *Network {
+	if n.Latest == nil {
+		return n
+	}
+	return n.Latest.Load()
+}
+
+// GetParametersAt returns the parameters of the block at height. A node knows its epoch before it executes or stores a block.
+func (n *Network) GetParametersAt(height Height) *Parameters {
+	return &n.GetLatest().FindByHeight(height).Parameters
+}
 
 // FindByHeight returns the epoch, n or an earlier one, that the block at height belongs to if n is the latest.
 func (n *Network) FindByHeight(height Height) *Network {

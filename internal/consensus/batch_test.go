@@ -40,7 +40,7 @@ func (g *roundGenerator) addWithheldProposals(hostileCount int, roundCount chain
 				Rules: chain.LatestRulesVersion, EraID: g.config.Start.ID, Height: 1, Parent: g.graph.Genesis.ID,
 				Round: round, Proposer: leader, LeaseRequests: requests,
 			}
-			g.graph.SetEraEnd(g.graph.Genesis, draft.Block, true)
+			_, _ = g.graph.SetEraEnd(&dag.Panorama{Majority: g.graph.Genesis}, draft.Block, true)
 			draft.Header.Body.HasBlock, draft.Header.Body.Vote = true, draft.Block.Seal().ID
 			proposals = append(proposals, g.addUnit(leader, draft))
 		}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/finality"
@@ -37,6 +38,8 @@ type Host interface {
 	// ListLeaseRequests returns the pending requests, whose signatures are checked, oldest first.
 	// The core skips those that are outdated or ordered.
 	ListLeaseRequests() []*chain.LeaseRequest
+	// ListChanges returns the pending membership changes, whose signatures are checked. The core skips those that do not apply.
+	ListChanges() []*membership.Change
 }
 
 // Config describes one core. The pointers to mutable state outlive the era.

@@ -42,12 +42,22 @@ func (c *Core) prepareHandover(last *dag.Block) {
 		return
 	}
 	bundles := c.listRecentBundles(max(last.Header.Round+1, max(c.round, rankingLag)-rankingLag))
-	handover := &Handover{missCounts: make([]int, c.validators.Len()), bundleCount: len(bundles)}
-	for index := range handover.missCounts {
-		handover.missCounts[index] = c.countMissedBundles(chain.ValidatorIndex(index), bundles)
+	network := c.config.Network
+	if last.NextEpoch != nil {
+		network = last.NextEpoch.Network
 	}
-	start := c.config.Network.GetEraStart(&chain.Checkpoint{Block: last.Header, Certificate: &chain.Certificate{Commit: c.commits[last]}})
-	handover.leaders = slices.DeleteFunc(slices.Clone(schedule.New(c.config.Network, start).GetLeaders(1)), c.graph.IsFaulty)
+	// A new key has no lease yet.
+	isNewKey := func(validator chain.ValidatorIndex) bool { return !network.KeepsKey(c.config.Network, validator) }
+	handover := &Handover{missCounts: make([]int, network.Validators.Len()), bundleCount: len(bundles)}
+	for index := range chain.ValidatorIndex(len(handover.missCounts)) {
+		if handover.missCounts[index] = timelyRounds; int(index) < c.validators.Len() && !isNewKey(index) {
+			handover.missCounts[index] = c.countMissedBundles(index, bundles)
+		}
+	}
+	start := network.GetEraStart(&chain.Checkpoint{Block: last.Header, Certificate: &chain.Certificate{Commit: c.commits[last]}})
+	handover.leaders = slices.DeleteFunc(slices.Clone(schedule.New(network, start).GetLeaders(1)), func(leader chain.ValidatorIndex) bool {
+		return isNewKey(leader) || c.graph.IsFaulty(leader)
+	})
 	countPenalty := func(leader chain.ValidatorIndex) int {
 		if !handover.wasTimely(leader) {
 			return timelyRounds

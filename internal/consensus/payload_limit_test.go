@@ -16,7 +16,7 @@ func TestProposalWithoutABlockKeepsToThePayloadLimit(t *testing.T) {
 		cited := builder.AddRound(0, 0, 1, 2, 3)
 		cited[2] = builder.Add(dagtest.Draft{Creator: 2, Round: 1, Phase: chain.PhaseProposal, Cited: cited, Modify: func(unit *dag.Candidate) {
 			unit.Block.PayloadSize = payloadSize
-			graph.SetEraEnd(graph.Genesis, unit.Block, true)
+			_, _ = graph.SetEraEnd(&dag.Panorama{Majority: graph.Genesis}, unit.Block, true)
 		}})
 		proposal := builder.Add(dagtest.Draft{
 			Creator: 1, Round: 1, Phase: chain.PhaseProposal, Cited: cited, Vote: cited[2].Vote,

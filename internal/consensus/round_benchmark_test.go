@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -34,6 +35,8 @@ type benchmarkHost struct{}
 
 func (benchmarkHost) GetWallTime() chain.Timestamp { return 0 }
 func (benchmarkHost) GetRoundTrip() time.Duration  { return 0 }
+
+func (benchmarkHost) ListChanges() []*membership.Change { return nil }
 
 func (benchmarkHost) ListLeaseRequests() []*chain.LeaseRequest { return nil }
 func (benchmarkHost) HasPending() bool                         { return true }

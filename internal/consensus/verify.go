@@ -189,7 +189,7 @@ func (c *Core) screenUnit(screened *Screened, unit *dag.Candidate) bool {
 		screened.checks = window.Signatures.AppendSignatureChecks(screened.checks, c.validators, digest)
 	}
 	if unit.Block != nil {
-		screened.checks = unit.Block.AppendSignatureChecks(screened.checks, c.config.Network)
+		screened.checks = c.graph.AppendSignatureChecks(screened.checks, unit.Block)
 	}
 	return true
 }

@@ -43,6 +43,13 @@ type futureMessages struct {
 	bytes    int
 }
 
+// addMessage keeps encoded, unless that exceeds maxCount or one peer's share of the bytes.
+func (f *futureMessages) addMessage(encoded []byte, maxCount, validatorCount int) {
+	if len(f.messages) < maxCount && f.bytes+len(encoded) <= max(minFutureBytes, sharedFutureBytes/validatorCount) {
+		f.messages, f.bytes = append(f.messages, encoded), f.bytes+len(encoded)
+	}
+}
+
 type eraState struct {
 	futureMessages    []futureMessages
 	servedCheckpoints []servedCheckpoint
@@ -69,24 +76,25 @@ func getEraAfter(checkpoint *chain.Checkpoint) chain.Era {
 	return checkpoint.Block.Era + 1
 }
 
+func selectLaterCheckpoint(first, second *chain.Checkpoint) *chain.Checkpoint {
+	if getEraAfter(first) >= getEraAfter(second) {
+		return first
+	}
+	return second
+}
+
 func (r *Replica) getStoreEra() chain.Era { return getEraAfter(r.config.Store.GetLatestCheckpoint()) }
 
 // getDurableCheckpoint returns the store's checkpoint, or the log's if the store
 // lacks it.
 func (r *Replica) getDurableCheckpoint() *chain.Checkpoint {
-	if r.getStoreEra() < getEraAfter(r.checkpoint) {
-		return r.checkpoint
-	}
-	return r.config.Store.GetLatestCheckpoint()
+	return selectLaterCheckpoint(r.config.Store.GetLatestCheckpoint(), r.checkpoint)
 }
 
 // getProvenCheckpoint returns the latest verified checkpoint, which may be the target of catch-up. Hostile
 // validators can complete a checkpoint for one node alone, and no honest peer serves its blocks before it holds it too.
 func (r *Replica) getProvenCheckpoint() *chain.Checkpoint {
-	if durable := r.getDurableCheckpoint(); getEraAfter(durable) >= getEraAfter(r.eraChange.target) {
-		return durable
-	}
-	return r.eraChange.target
+	return selectLaterCheckpoint(r.getDurableCheckpoint(), r.eraChange.target)
 }
 
 // getProvenEra returns the highest era for which this node has verified a checkpoint.
@@ -106,6 +114,11 @@ func (r *Replica) createCore(previous *consensus.Core) {
 		Host: host{r}, Logger: r.config.Logger.With("era", start.Era), Evidence: r.evidence,
 		Random: r.random, Estimator: r.estimator, Peers: r.peers, Counters: &r.counters.Counters,
 	}
+	if network := r.config.Network.FindByEra(start.Era); network != r.config.Network {
+		// Only the replay of a log of an earlier epoch gets here.
+		config.Network, config.Evidence = network, nil
+		config.Self, _ = network.Validators.FindIndex(r.loggedKey)
+	}
 	if previous != nil {
 		config.Handover = previous.GetHandover()
 	}
@@ -120,7 +133,7 @@ func (r *Replica) needsUpgrade() bool {
 
 // resumeCore starts the core once the start-up query and catch-up are complete.
 func (r *Replica) resumeCore() {
-	if r.err != nil || r.isRunning || !r.isStarted() || r.catchUp.IsActive() || r.needsUpgrade() {
+	if r.err != nil || r.isRunning || !r.isStarted() || r.catchUp.IsActive() || !r.allowsRounds() {
 		return
 	}
 	if r.getStoreEra() < r.era {
@@ -157,7 +170,7 @@ func (r *Replica) beginCore(isSynchronized bool) {
 func (r *Replica) startEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	if r.rotateEra(checkpoint, isSynchronized); r.err == nil {
 		r.cancelCheckpointRequest()
-		if !r.needsUpgrade() {
+		if r.allowsRounds() {
 			r.beginCore(isSynchronized)
 		}
 	}
@@ -170,20 +183,13 @@ func (r *Replica) rotateEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 		previous = r.core
 	}
 	r.checkSigners(checkpoint.Certificate)
-	graph := r.core.GetDAG()
-	for index := range r.highestHeaders {
-		validator := chain.ValidatorIndex(index)
-		if latest := graph.GetLatest(validator); latest != nil {
-			r.highestHeaders[index] = new(latest.Header)
-		}
-		r.peakForks[index] = max(r.peakForks[index], graph.CountForks(validator))
+	r.retireDAG()
+	if !r.hasLaterEpoch() || checkpoint.Block.Height <= r.config.Store.GetLastCommit().Height {
+		r.raiseCertified(checkpoint.Certificate)
 	}
-	for _, evidence := range r.core.ListEvidence() {
-		r.addEvidence(evidence)
+	if r.checkpoint = checkpoint; r.hasLaterEpoch() {
+		r.replaceNetwork()
 	}
-	r.noteHalt()
-	r.raiseCertified(checkpoint.Certificate)
-	r.checkpoint = checkpoint
 	start := r.config.Network.GetEraStart(checkpoint)
 	r.signing.EnterEra(r.now, start)
 	r.rewriteLog()
@@ -198,6 +204,21 @@ func (r *Replica) rotateEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	r.advanceSigning()
 }
 
+// retireDAG takes what outlives the era from its core.
+func (r *Replica) retireDAG() {
+	graph := r.core.GetDAG()
+	for validator := range chain.ValidatorIndex(graph.Validators.Len()) {
+		if latest := graph.GetLatest(validator); latest != nil {
+			r.highestHeaders[validator] = new(latest.Header)
+		}
+		r.peakForks[validator] = max(r.peakForks[validator], graph.CountForks(validator))
+	}
+	for _, evidence := range r.core.ListEvidence() {
+		r.addEvidence(evidence)
+	}
+	r.noteHalt()
+}
+
 // admitEra reports whether the core takes a message of era now. It keeps a few
 // messages of the next era, and tells a sender in an earlier era that it is behind.
 func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.Kind, encoded []byte) bool {
@@ -207,9 +228,8 @@ func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.K
 	switch {
 	case era > r.era:
 		r.notePeerEra(peer, era)
-		waiting, maxBytes := &r.eraChange.futureMessages[peer], max(minFutureBytes, sharedFutureBytes/r.validators.Len())
-		if r.isRunning && era == r.era+1 && len(waiting.messages) < maxFutureMessages && waiting.bytes+len(encoded) <= maxBytes {
-			waiting.messages, waiting.bytes = append(waiting.messages, encoded), waiting.bytes+len(encoded)
+		if r.isRunning && era == r.era+1 {
+			r.eraChange.futureMessages[peer].addMessage(encoded, maxFutureMessages, r.validators.Len())
 		}
 	case r.now < r.eraChange.servedCheckpoints[peer].noticeAt:
 	case era < r.getProvenEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest):
@@ -274,7 +294,8 @@ func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.
 	if getEraAfter(checkpoint) <= r.getProvenEra() || !r.chargeWork(peer, len(checkpoint.Certificate.Headers)) {
 		return
 	}
-	if _, err := checkpoint.Verify(r.config.Network, r.config.Verifier); err != nil {
+	// An honest peer states a later epoch before it sends a checkpoint of it.
+	if err := r.config.Network.VerifyCheckpoint(checkpoint, r.config.Verifier); err != nil {
 		r.penalizePeer(transport.PeerID(peer), err)
 		return
 	}

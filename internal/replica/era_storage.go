@@ -82,7 +82,9 @@ func (r *Replica) finishEra(checkpoint *chain.Checkpoint) {
 	r.startStoreSync(func() {
 		defer r.endStage(StageEraChange, r.beginStage())
 		r.eraChange.storage.saveBy = r.now + maxCheckpointDelay
-		if r.startEra(checkpoint, true); r.err == nil && !r.isRunning {
+		if checkpoint.Block.IsLastOfEpoch() {
+			r.finishEpoch(checkpoint)
+		} else if r.startEra(checkpoint, true); r.err == nil && !r.isRunning {
 			r.restoreCheckpoint()
 		}
 	})

@@ -58,9 +58,9 @@ func (r *Replica) addEvidence(evidence *chain.Evidence) bool {
 	return isNew
 }
 
-// logEvidence durably adds verified evidence.
+// logEvidence durably adds verified evidence, unless its key has left the set.
 func (r *Replica) logEvidence(evidence *chain.Evidence) {
-	if r.err == nil && r.addEvidence(evidence) {
+	if r.err == nil && evidence.AppliesIn(r.config.Network) && r.addEvidence(evidence) {
 		r.log.Append(evidence.Append([]byte{recordEvidence}))
 		r.syncLog()
 	}
@@ -71,8 +71,8 @@ func (r *Replica) collectEvidence(height chain.Height) {
 	store := r.config.Store
 	if checkpoint := store.GetLatestCheckpoint(); r.bans.scannedEra < getEraAfter(checkpoint) {
 		r.bans.scannedEra, r.bans.scannedHeight = getEraAfter(checkpoint), max(r.bans.scannedHeight, checkpoint.Block.Height)
-		for index, standing := range checkpoint.Block.NextStandings {
-			if validator := chain.ValidatorIndex(index); standing.Banned && r.findEvidence(validator) == nil {
+		for index, standing := range r.getStandings() {
+			if validator := chain.ValidatorIndex(index); standing.Banned && !r.validators.IsVacant(validator) && r.findEvidence(validator) == nil {
 				r.bans.requests.AddRequest(validator, r.now)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
+	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -63,7 +64,10 @@ func newConfig(t testing.TB, blocks *blockstoretest.Chain, height chain.Height) 
 	node, host, signer := &blockstoretest.Node{Chain: blocks, FS: memfs.New(1)}, &testHost{sent: map[wire.Kind][]byte{}}, testkit.NewSigner(0)
 	testutil.RequireNoError(t, node.Open())
 	testutil.RequireNoError(t, node.AppendUntil(height))
+	epochs, err := epochstore.Open(node.FS, "epochs", blocks.Network, testkit.Verifier{})
+	testutil.RequireNoError(t, err)
 	return Config{
+		Epochs:      epochs,
 		GetWallTime: func() chain.Timestamp { return testkit.StartTime },
 		Network:     blocks.Network, PublicKey: signer.PublicKey, Signer: signer, Verifier: testkit.Verifier{}, FS: node.FS, Directory: signingDirectory,
 		Store: node.Store, Application: node.App, Transport: host, Connections: host, Listener: host,

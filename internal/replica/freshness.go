@@ -17,11 +17,16 @@ type readGuard struct {
 	isInService  atomic.Bool
 }
 
-func (r *Replica) initializeFreshness(self transport.PeerID) {
+func (r *Replica) initializeFreshness() {
 	r.reads.tracker = freshness.NewTracker(r.config.Timing.IdleRound, r.validators.Len())
+	r.buildReadIndex()
+}
+
+// buildReadIndex abandons the open requests, whose reads stay pending. The epoch keeps the new nonces distinct from theirs.
+func (r *Replica) buildReadIndex() {
 	config := freshness.Config{
-		Network: r.config.Network, Self: self, Verifier: r.config.Verifier, Transport: r.config.Transport,
-		Reads: r.config.Reads, Seed: r.config.Seed, FindPosition: r.findReadPosition,
+		Network: r.config.Network, Self: r.getSelfID(), Verifier: r.config.Verifier, Transport: r.config.Transport,
+		Reads: r.config.Reads, Seed: r.config.Seed + uint64(r.config.Network.Epoch), FindPosition: r.findReadPosition,
 		IsStandbyAt: r.config.Connections.IsStandbyAt, ReplacePeer: r.config.Connections.ReplacePeer,
 	}
 	if r.isValidator {

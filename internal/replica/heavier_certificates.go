@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -128,11 +129,11 @@ func (r *Replica) adoptHeavierCertificate() {
 	}
 	r.heavierCertificates.received = nil
 	// The peer chooses the height, and an old one can take many reads.
-	if certificate.Commit.Height <= r.computeCertifiedHeights()[certificate.GetThreshold(r.validators)] {
+	if certificate.Commit.Height <= r.computeCertifiedHeights()[r.getThreshold(certificate)] {
 		return
 	}
 	if !r.isHeightStored(certificate.Commit.Height) {
-		r.heavierCertificates.unusableHeights.RaiseHeight(certificate.Commit.Height, certificate.GetThreshold(r.validators))
+		r.heavierCertificates.unusableHeights.RaiseHeight(certificate.Commit.Height, r.getThreshold(certificate))
 	}
 	if commit, err := r.config.Store.ReadCommit(certificate.Commit.Height); err == nil && commit == certificate.Commit {
 		r.raiseCertified(certificate)
@@ -172,7 +173,9 @@ func (r *Replica) handleCertificateMessage(peer transport.PeerID, encoded []byte
 			})
 		}
 	case r.heavierCertificates.received == nil:
-		if _, err = certificate.Verify(r.config.Network, r.config.Verifier); err == nil {
+		if err = r.config.Network.VerifyCertificate(certificate, r.config.Verifier); errors.Is(err, chain.ErrLaterEpoch) {
+			return
+		} else if err == nil {
 			r.heavierCertificates.received = certificate
 		}
 	}

@@ -139,7 +139,7 @@ func (r *Replica) requestInventories() bool {
 
 // listUnbannedPeers returns the other validators against which this node knows no evidence.
 func (r *Replica) listUnbannedPeers() (peers []chain.ValidatorIndex) {
-	for index, standing := range r.config.Network.GetEraStart(r.getProvenCheckpoint()).Standings {
+	for index, standing := range r.getStandings() {
 		if peer := chain.ValidatorIndex(index); peer != r.self && !standing.Banned && r.findEvidence(peer) == nil {
 			peers = append(peers, peer)
 		}

@@ -61,7 +61,7 @@ func (r *Replica) isAbleToVote() bool {
 	isCurrent := !r.catchUp.IsActive() || (r.standby.isActive && r.catchUp.IsCaughtUp())
 	hasEarlierEras := r.checkpoint == nil || r.config.Store.GetLastCommit().Height >= r.checkpoint.Block.Height
 	return isCurrent && r.isStarted() && r.getProvenEra() == r.era && hasEarlierEras &&
-		r.reports.haltReason == "" && !r.isBanned() && !r.needsUpgrade() && !r.config.IsRebuilding && !r.config.IsRetired
+		r.reports.haltReason == "" && !r.isBanned() && r.allowsRounds() && !r.config.IsRebuilding && !r.config.IsRetired
 }
 
 // advanceSigning runs the signing state machine and performs its effects. No job may be running.

@@ -9,10 +9,12 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
@@ -51,6 +53,12 @@ type logState struct {
 	syncedHeights chain.FinalHeights
 	// logIdentity is the recorded identity of the files. It is zero from the detection of a copy until bindLog.
 	logIdentity logIdentity
+	// loggedKey is that of the era record. It is a retired one after a rotation, until bindLog.
+	loggedKey chain.PublicKey
+	// isLogOutdated is set, until bindLog, if the file is of an earlier epoch or of a retired key.
+	isLogOutdated bool
+	// observerHome is what the log of an observer states about a later lease of its key.
+	observerHome signing.Home
 }
 
 // Initialize creates the signing state of a key that has never signed on this chain.
@@ -101,7 +109,9 @@ func (r *Replica) readEraRecord(reader *codec.Reader, home *loggedHome) error {
 		return fmt.Errorf("log has format version %d, expected 1 to %d", version, logVersion)
 	}
 	chainID, publicKey := chain.ReadHash(reader), chain.PublicKey(chain.ReadHash(reader))
-	if chainID != network.ChainID || publicKey != r.config.PublicKey {
+	r.loggedKey = publicKey
+	isSuccessor := r.isValidator && membership.GetState(network).IsRetired(publicKey)
+	if chainID != network.ChainID || (publicKey != r.config.PublicKey && !isSuccessor) {
 		return fmt.Errorf("signing state belongs to key %s on chain %s, expected key %s on chain %s", publicKey, chainID, r.config.PublicKey, network.ChainID)
 	}
 	if version == 1 {
@@ -109,6 +119,9 @@ func (r *Replica) readEraRecord(reader *codec.Reader, home *loggedHome) error {
 	}
 	if reader.ReadBool() {
 		r.checkpoint = chain.ReadCheckpoint(reader, network)
+		if _, err := network.FindSigners(&r.checkpoint.Certificate.Commit, r.checkpoint.Block.Era); errors.Is(err, chain.ErrLaterEpoch) {
+			return fmt.Errorf("%w; %s", err, epochstore.Repair)
+		}
 	}
 	if version == 1 && reader.Err() == nil {
 		home.Home = home.starts.convertToHome(getEraAfter(r.checkpoint))
@@ -187,12 +200,19 @@ func (r *Replica) openLog() error {
 		return fmt.Errorf("open the write-ahead log in %s: %w", r.config.Directory, err)
 	}
 	if !r.isValidator {
-		r.core = nil
+		r.core, r.observerHome = nil, home
+		r.forgetRetiredKeys()
 		return nil
 	}
 	if r.log == nil {
-		r.checkpoint = r.config.Store.GetLatestCheckpoint()
+		r.checkpoint = selectLaterCheckpoint(r.config.Store.GetLatestCheckpoint(), r.config.Epochs.GetCheckpoint())
 		r.createCore(nil)
+	} else if hasNewKey := r.loggedKey != r.config.PublicKey; hasNewKey || r.era < r.config.Network.FirstEra {
+		r.skipEarlierEpochs()
+		// The home that had the old key's units is the first home of the new key.
+		if hasNewKey && !home.LacksUnits && home.ID != (chain.HomeID{}) {
+			home.SetOverride(0)
+		}
 	}
 	r.openSigning(home, r.core.GetDAG().Start)
 	return nil
@@ -264,7 +284,7 @@ func (r *Replica) logAcceptedUnits() {
 
 // bindLog creates the log of a validator that has none, and makes its home id durable.
 func (r *Replica) bindLog() {
-	if r.log == nil {
+	if r.log == nil || r.isLogOutdated {
 		r.rewriteLog()
 	}
 	wasUnbound := r.logIdentity == logIdentity{}
@@ -300,6 +320,10 @@ func (r *Replica) listIdentityRecords() (records [][]byte, err error) {
 		}
 		return [][]byte{encodeHomeRecord(home, r.logIdentity)}, err
 	}
+	if r.observerHome.HasOverride && r.log != nil {
+		// The key may join the set later, and this is its first home.
+		return [][]byte{encodeHomeRecord(r.observerHome, r.logIdentity)}, err
+	}
 	return [][]byte{r.logIdentity.appendEncoding([]byte{recordObserverIdentity})}, err
 }
 
@@ -318,6 +342,7 @@ func (r *Replica) rewriteLog() {
 		r.recordFailure(fmt.Errorf("write the era record: %w", err))
 		return
 	}
+	r.loggedKey, r.isLogOutdated = r.config.PublicKey, false
 	r.markFinalitySynced()
 	r.logBytes.Store(r.log.GetSize())
 }

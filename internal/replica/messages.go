@@ -32,6 +32,9 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case len(encoded) == 0:
 		r.penalizePeer(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
 	case r.deferEvent(deferredEvent{peer, encoded}):
+	case r.screenEpoch(peer, encoded):
+	case encoded[0] == kindChange:
+		r.handleChange(peer, encoded[1:])
 	case encoded[0] == kindSubscription:
 		r.handleSubscription(peer, encoded)
 	case encoded[0] == kindBanRequest || encoded[0] == kindBanResponse:

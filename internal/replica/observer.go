@@ -108,7 +108,7 @@ func (r *Replica) evaluateObserverState() (State, string) {
 
 // describeFromCertificate fills views from the recent certificates, the latest checkpoint and the evidence.
 func (r *Replica) describeFromCertificate(views []ValidatorView) {
-	for index, standing := range r.config.Network.GetEraStart(r.config.Store.GetLatestCheckpoint()).Standings {
+	for index, standing := range r.getStandings() {
 		views[index].IsBanned, views[index].IsSuspended = standing.Banned, standing.Suspension > 0
 	}
 	for _, evidence := range r.evidence {

@@ -34,14 +34,14 @@ func (p *loggedProof) getRecord() []byte {
 
 func (r *Replica) wrapCertificate(certificate *chain.Certificate) *loggedProof {
 	return &loggedProof{
-		height: certificate.Commit.Height, threshold: certificate.GetThreshold(r.validators),
+		height: certificate.Commit.Height, threshold: r.getThreshold(certificate),
 		kind: recordCertificate, appendEncoding: certificate.Append,
 	}
 }
 
 func (r *Replica) wrapSummitProof(proof *chain.SummitProof) *loggedProof {
 	return &loggedProof{
-		height: proof.Commit.Height, threshold: proof.GetThreshold(r.validators),
+		height: proof.Commit.Height, threshold: proof.GetThreshold(r.config.Network.GetValidatorsAt(proof.Commit.Height)),
 		kind: recordSummitProof, appendEncoding: proof.Append,
 	}
 }

@@ -83,7 +83,7 @@ func (r *Replica) ReportRecoveredState() error {
 		if certificate == nil {
 			continue
 		}
-		if _, err := certificate.Verify(r.config.Network, r.config.Verifier); err == nil {
+		if r.config.Network.VerifyCertificate(certificate, r.config.Verifier) == nil {
 			r.raiseCertified(certificate)
 		}
 	}

@@ -26,11 +26,14 @@ import (
 	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 )
 
 // Config holds the parts of a replica. All are required.
 type Config struct {
+	// Network is the latest epoch of Epochs. The replica replaces it at each change.
 	Network *chain.Network
+	Epochs  *epochstore.Store
 	// The node is an observer if PublicKey is not in the validator set.
 	PublicKey chain.PublicKey
 	// Signer is the key of a validator. Only package signing uses it.
@@ -122,6 +125,8 @@ type Replica struct {
 	participation       participationState
 	inventories         inventoryState
 	eraChange           eraState
+	exchange            epochExchange
+	changes             changePool
 	payloads            payloadState
 	jobs                jobState
 	stages              stageState
@@ -151,44 +156,34 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r := &Replica{
 		config: config, validators: config.Network.Validators, now: now, startedAt: now,
 		random: rand.New(rand.NewPCG(config.Seed, 0)), estimator: pacemaker.NewDelayEstimator(config.Timing.InitialDelay),
-		assembler: broadcast.NewAssembler(config.Network, config.Verifier),
-		traffic:   make([]PeerTraffic, count), peakForks: make([]int, count), relayBudgets: newRelayBudgets(config.Network),
+		traffic: make([]PeerTraffic, count), peakForks: make([]int, count), rules: new(rulesWatcher),
+		exchange: newEpochExchange(config.Network), changes: newChangePool(),
 	}
-	r.stages, r.jobs.worker = newStageState(config.NewWorker), config.NewWorker()
 	r.scheduler = scheduler.New(r.validators.Weights, config.Transport)
 	r.scheduler.SetRoundTripFunc(config.Connections.MeasureRoundTrip)
-	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	if config.TakesOver && !r.isValidator {
 		return nil, fmt.Errorf("key %s is not in the validator set, so it has no signing lease to take over", config.PublicKey)
 	}
-	r.relayScores, r.distances = broadcast.NewRelayScores(r.self, count), newTopologyState(count)
+	r.stages, r.jobs.worker = newStageState(config.NewWorker), config.NewWorker()
+	r.buildPeerComponents()
 	r.aggregation = newAggregationState(&config, r.self)
-	selfID := transport.PeerID(count)
-	if r.isValidator {
-		selfID = transport.PeerID(r.self)
-	}
-	r.rules = newRulesWatcher(config.Transport, r.validators)
 	r.catchUp = catchup.NewClient(catchup.ClientConfig{
-		Network: config.Network, Self: selfID, Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
+		Network: config.Network, Self: r.getSelfID(), Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
 		Transport: r.rules, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
 		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes, ReplacePeer: config.Connections.ReplacePeer,
 		GetReportedHeight: r.getMaxReportedHeight,
 	})
-	r.subscription.pausedUntil, r.eraChange.checkpointRequests = make([]time.Duration, count), r.newCheckpointRequester()
-	r.bans.requests = r.newBanRequester()
+	r.subscription.pausedUntil, r.participation.notices = make([]time.Duration, count), make([]abstentionNotice, count)
 	r.leaseRequests.forwardBudget = tokenbucket.New(maxLeaseForwardRate, maxLeaseForwardRate)
-	r.participation.notices, r.inventories.responses, r.relayLimiter = make([]abstentionNotice, count), make([]*inventory, count), newRelayLimiter(count)
-	r.links = newSparseLinkState(count)
-	r.eraChange.futureMessages, r.eraChange.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
-	r.initializeFreshness(selfID)
+	r.initializeFreshness()
 	r.beginStartup()
 	r.restoreCheckpoint()
 	if !r.isValidator {
-		r.startCatchUp(r.checkpoint)
+		r.startCatchUp(selectLaterCheckpoint(r.checkpoint, config.Epochs.GetCheckpoint()))
 	} else if r.getStoreEra() == r.era {
 		r.recoverExecution()
 	}
@@ -196,6 +191,14 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		return nil, errors.Join(r.err, r.Close())
 	}
 	return r, nil
+}
+
+// getSelfID returns the node's own PeerID, which no peer of an observer has.
+func (r *Replica) getSelfID() transport.PeerID {
+	if r.isValidator {
+		return transport.PeerID(r.self)
+	}
+	return transport.FirstObserverID
 }
 
 // Close releases the log.
@@ -212,6 +215,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 	if r.deferEvent(deferredEvent{peer: peer}) {
 		return
 	}
+	r.stateEpoch(peer)
 	r.catchUp.HandleConnected(peer)
 	if r.err != nil || !r.isValidator || int(peer) >= r.validators.Len() {
 		return
@@ -264,6 +268,8 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	if r.err == nil {
 		r.deadline = min(r.deadline, r.aggregation.aggregator.SendDue(now, r.sendEncoded))
 		r.sendBanRequests()
+		r.requestEpochs()
+		r.repeatChanges()
 		r.reportChanges()
 	}
 	if r.err == nil && r.jobs.running == nil {

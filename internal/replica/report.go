@@ -35,16 +35,20 @@ func (r *Replica) getDurableHeight(threshold chain.Percent) chain.Height {
 	return min(r.syncedHeights[threshold], r.config.Store.GetAnchoredHeight())
 }
 
+func (r *Replica) getThreshold(certificate *chain.Certificate) chain.Percent {
+	return certificate.GetThreshold(r.config.Network.GetValidatorsAt(certificate.Commit.Height))
+}
+
 // isSafeCertificate reports whether the threshold of certificate exceeds the known equivocation.
 func (r *Replica) isSafeCertificate(certificate *chain.Certificate) bool {
-	return certificate.GetThreshold(r.validators) > r.getFaultyPercent()
+	return r.getThreshold(certificate) > r.getFaultyPercent()
 }
 
 // raiseCertified logs the certificate of a durable block, and raises the final heights if it is safe.
 // The caller syncs the log before the next report.
 func (r *Replica) raiseCertified(certificate *chain.Certificate) {
 	if r.isSafeCertificate(certificate) {
-		r.finalHeights.RaiseHeight(certificate.Commit.Height, certificate.GetThreshold(r.validators))
+		r.finalHeights.RaiseHeight(certificate.Commit.Height, r.getThreshold(certificate))
 	}
 	r.logCertificate(certificate)
 	r.recordSigners(certificate)
@@ -71,7 +75,7 @@ func (r *Replica) reportChanges() {
 
 	r.noteHalt()
 	r.publishReadBarrier()
-	state, reason := r.requireKnownRules(r.recoverThresholds(r.requireFreshness(r.refineState(r.evaluateState()))))
+	state, reason := r.reportChainHalt(r.requireKnownRules(r.recoverThresholds(r.requireFreshness(r.refineState(r.evaluateState())))))
 	r.reads.isInService.Store(state.IsInService())
 	continuity := r.evaluateContinuity(state)
 	if r.err != nil {
@@ -100,6 +104,7 @@ func (r *Replica) reportProofs() {
 		listener.OnSummitProof(proof)
 	}
 	for _, certificate := range r.reports.newCertificates {
+		r.offerTransitionCertificate(certificate)
 		listener.OnCertificate(certificate)
 	}
 	r.reports.newSummitProofs, r.reports.newCertificates = nil, nil

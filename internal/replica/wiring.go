@@ -19,6 +19,9 @@ func (c *Config) validateFields() error {
 			return fmt.Errorf("replica.Config.%s is nil", field.Name)
 		}
 	}
+	if latest := c.Epochs.GetNetwork().Epoch; c.Network.Epoch != latest {
+		return fmt.Errorf("replica.Config.Network is epoch %d, expected the latest, %d", c.Network.Epoch, latest)
+	}
 	if c.Threshold < 1 || c.Threshold > chain.MaxThreshold {
 		return fmt.Errorf("threshold is %d, expected 1 to %d", c.Threshold, chain.MaxThreshold)
 	}

@@ -182,6 +182,11 @@ func (s unitSigner) Sign(message []byte) chain.Signature {
 	return m.config.Key.Sign(message)
 }
 
+// SetNetwork precedes the EnterEra of a later epoch, in which the key keeps its index.
+func (m *Machine) SetNetwork(network *chain.Network) {
+	m.config.Network, m.reports = network, make(reports, network.Validators.Len())
+}
+
 // EnterEra follows the creation of the log of start's era. The process may have skipped eras.
 func (m *Machine) EnterEra(now time.Duration, start *chain.EraStart) {
 	previous := m.getLease()

@@ -52,5 +52,10 @@ func (p *RequestPool) AddRequest(now time.Duration, request *chain.LeaseRequest)
 	}
 }
 
+// RemoveRequests discards the requests of the validators whose keys have left the set.
+func (p *RequestPool) RemoveRequests(isRetired func(chain.ValidatorIndex) bool) {
+	p.requests = slices.DeleteFunc(p.requests, func(request *chain.LeaseRequest) bool { return isRetired(request.Validator) })
+}
+
 // ListRequests returns the requests in ascending order of validator. The result is valid until the pool changes.
 func (p *RequestPool) ListRequests() []*chain.LeaseRequest { return p.requests }

@@ -193,22 +193,11 @@ func (h *History) FindSigners(commit *chain.Commit, era chain.Era) (*chain.Netwo
 	if required := max(epoch, h.anchor.Epoch); uint64(required) >= uint64(len(entries)) {
 		return nil, &UnknownEpochError{required}
 	}
-	network, expectedHash := entries[epoch].Network, entries[epoch].Network.GetEpochHash()
-	isInEpoch := !network.IsHalted && era >= network.FirstEra && commit.Height >= network.FirstHeight
-	if int(epoch)+1 < len(entries) {
-		next := entries[epoch+1].Network
-		isInEpoch = isInEpoch && era < next.FirstEra && commit.Height < next.FirstHeight
-		if commit.Height+1 == next.FirstHeight {
-			expectedHash = next.EpochHash
-		}
-	} else if isInEpoch && commit.IsExtended && commit.NextEpochHash != expectedHash {
+	network, err := entries[len(entries)-1].Network.FindSigners(commit, era)
+	if errors.Is(err, chain.ErrLaterEpoch) {
 		return nil, &UnknownEpochError{epoch + 1}
 	}
-	if !isInEpoch || (commit.IsExtended && commit.NextEpochHash != expectedHash) {
-		return nil, fmt.Errorf("%w: the commit at height %d, signed in era %d, is not in epoch %d; its signers are retired or on another branch",
-			chain.ErrInvalid, commit.Height, era, epoch)
-	}
-	return network, nil
+	return network, err
 }
 
 // VerifyCertificate checks certificate, which was decoded with the network of its commit's epoch, and returns its threshold from the anchor.

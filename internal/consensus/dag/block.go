@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus/leases"
 )
 
@@ -20,6 +21,8 @@ type Block struct {
 	Time chain.Timestamp
 	// Leases has the requests of this block and its ancestors in the era.
 	Leases *leases.Tally
+	// NextEpoch is set in a block with membership changes.
+	NextEpoch *membership.State
 
 	// jump is a skew-binary ancestor pointer, which makes GetAncestor logarithmic.
 	jump *Block

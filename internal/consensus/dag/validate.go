@@ -150,8 +150,13 @@ func (d *DAG) checkBody(candidate *Candidate) (*checkedBody, error) {
 		if err := d.checkBlock(candidate.Block, body, panorama); err != nil {
 			return nil, err
 		}
+		nextEpoch, err := d.checkEraEnd(panorama, candidate.Block)
+		if err != nil {
+			return nil, err
+		}
 		if vote == nil {
 			vote = newBlock(candidate.Block, panorama.Majority, len(d.blocks))
+			vote.NextEpoch = nextEpoch
 		}
 	} else if vote == nil || !d.AllowsVote(panorama, vote) {
 		return nil, newRuleError("V3", "vote %s is not allowed with majority block %s", body.Vote, panorama.Majority.ID)
@@ -236,7 +241,7 @@ func (d *DAG) checkBlock(block *chain.Block, body *chain.HeaderBody, panorama *P
 	if err := parent.Leases.CheckRequests(block.LeaseRequests); err != nil {
 		return newRuleError("V0", "%v", err)
 	}
-	return d.checkEraEnd(parent, block)
+	return nil
 }
 
 // checkCreator checks the rules that tie a unit to its creator's chain.

@@ -190,7 +190,9 @@ func TestRuleV3NoBlockExtendsTheLastOfTheEra(t *testing.T) {
 	b.Graph.Network.Parameters.EraRounds = 1
 	first := b.AddRound(0, 0, 1)
 	requireRuleViolation(t, b, "V0", "last block without standings", b.Build(draft{Creator: 1, Round: 1, Phase: proposal, Cited: first}))
-	endEra := func(c *dag.Candidate) { b.Graph.SetEraEnd(b.Graph.Genesis, c.Block, true) }
+	endEra := func(c *dag.Candidate) {
+		_, _ = b.Graph.SetEraEnd(&dag.Panorama{Majority: b.Graph.Genesis}, c.Block, true)
+	}
 	last := b.Add(draft{Creator: 1, Round: 1, Phase: proposal, Cited: first, Modify: endEra})
 	cited := units{b.Add(draft{Round: 1, Phase: confirmation, Cited: units{first[0], last}, Vote: last.Vote}), last}
 	requireRuleViolation(t, b, "V3", "block after the last", b.Build(draft{Creator: 1, Round: 2, Phase: proposal, Cited: cited, Modify: endEra}))
@@ -317,7 +319,7 @@ func TestRuleV0BlockTimeAndLeases(t *testing.T) {
 	buildLast := func(modify func(*chain.Block)) draft {
 		return draft{Creator: 1, Round: 2, Phase: proposal, Cited: cited, Modify: func(c *dag.Candidate) {
 			c.Block.Time = 1000
-			b.Graph.SetEraEnd(parent.Vote, c.Block, true)
+			_, _ = b.Graph.SetEraEnd(&dag.Panorama{Majority: parent.Vote}, c.Block, true)
 			modify(c.Block)
 		}}
 	}

@@ -137,7 +137,7 @@ func (t *Tally) ComputeNextLeases(last *chain.Block) []chain.Lease {
 	if t.start.Rules < chain.RulesVersion2 {
 		return nil
 	}
-	spendsCredits := last.Round < t.network.Parameters.EraRounds && !t.exceedsOneSixth()
+	spendsCredits := last.Round < t.network.Parameters.EraRounds && !t.exceedsOneSixth() && len(last.Changes) == 0
 	regainsCredit := last.Height/creditInterval > t.start.Commit.Height/creditInterval
 	leases := slices.Clone(t.start.Leases)
 	for index := range leases {

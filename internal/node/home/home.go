@@ -2,9 +2,11 @@
 //
 //	config.toml    configuration
 //	node.key       private key
+//	next.key       replaces node.key once the chain has rotated to it
 //	genesis.json   network definition
 //	accounts.bin   genesis accounts, needed whenever data/ledger is empty
 //	data/signing   write-ahead log, which is the signing state
+//	data/epochs    proofs of the changes of the validator set
 //	data/blocks, data/ledger, data/index, data/addresses.json
 //	data/archive   marks the data of an archive
 //	data/format-version, see package migrate
@@ -29,6 +31,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
@@ -37,10 +40,12 @@ import (
 const (
 	ConfigFile       = "config.toml"
 	KeyFile          = "node.key"
+	NextKeyFile      = "next.key"
 	DataDirectory    = "data"
 	SigningDirectory = "data/signing"
 	BlocksDirectory  = "data/blocks"
 	LedgerDirectory  = "data/ledger"
+	EpochsDirectory  = "data/epochs"
 	IndexDirectory   = "data/index"
 	AddressesFile    = "data/addresses.json"
 	lockFile         = "lock"
@@ -55,8 +60,10 @@ type Home struct {
 	Config    config.Config
 	Key       *keys.PrivateKey
 	Genesis   *genesis.Document
-	Network   *chain.Network
-	lock      *flock.Flock
+	// Network is the latest epoch at Open, and its GetLatest the current one.
+	Network *chain.Network
+	Epochs  *epochstore.Store
+	lock    *flock.Flock
 	// lockedDirectories is set by lockData.
 	lockedDirectories []*os.File
 }
@@ -93,6 +100,12 @@ func Open(directory string) (*Home, error) {
 	opened.Key, keyError = keys.Load(opened.GetPath(KeyFile))
 	opened.Genesis, opened.Network, genesisError = genesis.LoadDocument(opened.GetPath(genesis.FileName))
 	if err := errors.Join(configError, keyError, genesisError); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	if err = opened.LoadEpochs(); err == nil {
+		err = opened.activateNextKey()
+	}
+	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
 	return opened, nil

@@ -136,6 +136,12 @@ func New[K comparable](config Config) *Requester[K] {
 	}
 }
 
+// SetWeights replaces Config.Weights by a list that is at least as long.
+func (r *Requester[K]) SetWeights(weights []chain.Weight) {
+	r.config.Weights, r.peers.config.Weights, r.timeout.config.Weights = weights, weights, weights
+	r.peers.states = append(r.peers.states, make([]peerState, len(weights)-len(r.peers.states))...)
+}
+
 // AddRequest opens a request for any peer, unless one with key is open.
 // Its first attempt is due at notBefore.
 func (r *Requester[K]) AddRequest(key K, notBefore time.Duration) {

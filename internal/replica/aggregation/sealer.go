@@ -76,6 +76,11 @@ func NewSealer(validators *chain.ValidatorSet, self chain.ValidatorIndex, getKey
 	return &Sealer{validators: validators, self: self, getKey: getKey, lastSequences: make([]uint64, validators.Len())}
 }
 
+// SetValidators takes the set of a later epoch. The sequences continue, as the connections do.
+func (s *Sealer) SetValidators(validators *chain.ValidatorSet) {
+	s.validators, s.lastSequences = validators, append(s.lastSequences, make([]uint64, validators.Len()-len(s.lastSequences))...)
+}
+
 // ResetPeer follows a new connection, which has a new key.
 func (s *Sealer) ResetPeer(peer chain.ValidatorIndex) { s.lastSequences[peer] = 0 }
 

@@ -77,7 +77,7 @@ func findAnchor(config BackfillConfig, gap chain.HeightRange, source RecordSourc
 			return nil, err
 		}
 		if anchor := received.certificate; anchor != nil && (chain.HeightRanges{searched}).Contains(anchor.Commit.Height) {
-			_, err := anchor.Verify(config.Network, config.Verifier)
+			err := config.Network.VerifyCertificate(anchor, config.Verifier)
 			return anchor, err
 		}
 		searched.Last -= min(searched.Last, chain.Height(len(page.Records)))
@@ -134,7 +134,7 @@ func (b *backfillBatch) fetchTopCertificates(source RecordSource) error {
 		if height := certificate.Commit.Height; !(chain.HeightRanges{searched}).Contains(height) || certificate.Commit != b.records[top-height].Commit {
 			return nil
 		}
-		if _, err := certificate.Verify(b.Network, b.Verifier); err != nil {
+		if err := b.Network.VerifyCertificate(certificate, b.Verifier); err != nil {
 			return err
 		}
 		b.certificates = slices.Insert(b.certificates, 0, certificate)

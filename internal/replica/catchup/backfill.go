@@ -115,7 +115,7 @@ func (c *Client) handleAnchor(received *response) error {
 	if anchor == nil || anchor.Commit.Height < received.height || anchor.Commit.Height-received.height > maxAnchorDistance {
 		return c.postponeBackfill(received)
 	}
-	if _, err := anchor.Verify(c.config.Network, c.config.Verifier); err != nil {
+	if err := c.config.Network.VerifyCertificate(anchor, c.config.Verifier); err != nil {
 		return err
 	}
 	c.anchor, c.anchorBase = anchor, received.height
@@ -189,7 +189,7 @@ func (b *backfillBatch) addResponse(received *response) error {
 		isCertified = isCertified || (certificate != nil && certificate.Commit == record.Commit)
 	}
 	if isCertified {
-		if _, err := certificate.Verify(b.Network, b.Verifier); err != nil {
+		if err := b.Network.VerifyCertificate(certificate, b.Verifier); err != nil {
 			return err
 		}
 		b.certificates = append(b.certificates, certificate)

@@ -118,7 +118,7 @@ func (c *Client) queueCommits(received *response) error {
 			return fmt.Errorf("%w: commit %d does not extend the one before", chain.ErrInvalid, commits[index].Height)
 		}
 	}
-	if _, err := received.certificate.Verify(c.config.Network, c.config.Verifier); err != nil {
+	if err := c.config.Network.VerifyCertificate(received.certificate, c.config.Verifier); err != nil {
 		return err
 	}
 	if commits[0].Previous != proven.ComputeHash() {

@@ -121,6 +121,15 @@ func NewClient(config ClientConfig) *Client {
 	return c
 }
 
+// SetNetwork takes a later epoch. The client verifies no certificate beyond the one that it has.
+func (c *Client) SetNetwork(network *chain.Network) {
+	c.config.Network = network
+	c.peers = append(c.peers, make([]peerState, network.Validators.Len()-len(c.peers))...)
+	for _, source := range c.listRequesters() {
+		source.SetWeights(network.Validators.Weights)
+	}
+}
+
 // Start makes the client execute blocks until the store holds target, which is verified
 // or nil, and has reached the peers' latest certificate. It may be called again with a later target.
 func (c *Client) Start(now time.Duration, target *chain.Checkpoint) {
@@ -276,7 +285,8 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		}
 		c.recordSuccess(key, peer, len(encoded))
 		return nil
-	case errors.Is(err, errUnavailable):
+	// The replica fetches the later epoch if it exists.
+	case errors.Is(err, errUnavailable) || errors.Is(err, chain.ErrLaterEpoch):
 		c.recordRefusal(key, peer, unavailableBackoff)
 	case errors.Is(err, chain.ErrInvalid):
 		c.recordRefusal(key, peer, maxBackoff)
@@ -326,7 +336,7 @@ func (c *Client) penalizePeer(peer transport.PeerID, cause error) {
 // handleResponse returns errUnavailable, an error that wraps chain.ErrInvalid, or a fatal one.
 func (c *Client) handleResponse(peer transport.PeerID, received *response) error {
 	if checkpoint := received.checkpoint; checkpoint != nil && checkpoint.Block.Era >= c.getTargetEra() {
-		if _, err := checkpoint.Verify(c.config.Network, c.config.Verifier); err != nil {
+		if err := c.config.Network.VerifyCheckpoint(checkpoint, c.config.Verifier); err != nil {
 			return err
 		}
 		c.raiseTarget(checkpoint)
@@ -335,7 +345,7 @@ func (c *Client) handleResponse(peer transport.PeerID, received *response) error
 	// its latest certificate, which names a snapshot that it serves.
 	if hint := received.certificate; hint != nil && len(received.commits) == 0 && received.query != queryBackfill {
 		if hint.Commit.SnapshotHeight > c.latestSnapshot.SnapshotHeight {
-			if _, err := hint.Verify(c.config.Network, c.config.Verifier); err != nil {
+			if err := c.config.Network.VerifyCertificate(hint, c.config.Verifier); err != nil {
 				return err
 			}
 			c.latestSnapshot, c.holder, c.progressAt = hint.Commit, peer, c.now

@@ -75,6 +75,6 @@ func (c *Client) verifyHeldPart(push *response) error {
 	} else if lastHeight > provenHeight || recordBytes <= maxUnverifiedPushBytes {
 		return nil
 	}
-	_, err := push.certificate.Verify(c.config.Network, c.config.Verifier)
+	err := c.config.Network.VerifyCertificate(push.certificate, c.config.Verifier)
 	return err
 }

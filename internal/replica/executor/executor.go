@@ -11,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 )
 
 // Executor is an application with the store of its blocks. One goroutine uses it at a time, and
@@ -70,6 +71,9 @@ func (e Executor) replayBlocks() error {
 func (e Executor) ExecuteBlock(
 	block *chain.Block, payload application.Payload, certified *chain.Commit,
 ) (chain.Commit, error) {
+	if parent := e.store.GetLastCommit(); parent.IsExtended && parent.NextEpochHash != e.store.GetNetwork().FindByHeight(block.Height).GetEpochHash() {
+		return chain.Commit{}, fmt.Errorf("%w: block %d follows the last one of epoch %d; %s", chain.ErrLaterEpoch, block.Height, parent.Epoch, epochstore.Repair)
+	}
 	record, err := ApplyBlock(e.state, block, payload, certified)
 	if err != nil {
 		return chain.Commit{}, err

@@ -266,7 +266,7 @@ func (r *ReadIndex) findConfirmedRequest(finalHeight chain.Height) int {
 	validators, weights, isCounted := r.config.Network.Validators, map[chain.Era]chain.Weight{}, map[eraSigner]bool{}
 	for index, sent := range slices.Backward(r.requests) {
 		for _, each := range sent.statements {
-			if key := (eraSigner{each.Era, each.signer}); each.Height <= finalHeight && !isCounted[key] {
+			if key := (eraSigner{each.Era, each.signer}); each.Height <= finalHeight && each.Era >= r.config.Network.FirstEra && !isCounted[key] {
 				isCounted[key] = true
 				if weights[each.Era] += validators.Weights[each.signer]; validators.IsQuorum(weights[each.Era]) {
 					return index

@@ -27,7 +27,7 @@ const (
 )
 
 func (s *Store) getThreshold(certificate *chain.Certificate) chain.Percent {
-	return certificate.GetThreshold(s.config.Network.Validators)
+	return certificate.GetThreshold(s.GetNetwork().GetValidatorsAt(certificate.Commit.Height))
 }
 
 // SetCertificate records a verified certificate of an executed block. Only some become durable. The
@@ -285,7 +285,7 @@ func loadSingleFrame[Value any](s *Store, name string, read func(*codec.Reader, 
 		return nil, err
 	}
 	reader := codec.NewReader(body)
-	value := read(reader, s.config.Network)
+	value := read(reader, s.GetNetwork())
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", s.getPath(name), err)
 	}

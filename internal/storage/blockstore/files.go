@@ -105,7 +105,7 @@ func (f *Files) HasCertifiedBlock(source SegmentFile) (bool, error) {
 	_, checkpoint, checkpointErr := f.store.readSingleFrame(checkpointFileName)
 	isCertified := map[chain.Commit]bool{chain.ReadCommit(codec.NewReader(certificate)): true}
 	if reader := codec.NewReader(checkpoint); checkpoint != nil {
-		if decoded := chain.ReadCheckpoint(reader, f.store.config.Network); reader.Finish() == nil {
+		if decoded := chain.ReadCheckpoint(reader, f.store.GetNetwork()); reader.Finish() == nil {
 			isCertified[decoded.Certificate.Commit] = true
 		}
 	}

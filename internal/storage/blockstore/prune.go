@@ -19,7 +19,7 @@ const holeAlignmentBytes = 128 << 10
 func (s *Store) getPruneLimit() chain.Height {
 	// A node that stays an era behind saves no checkpoint. The eras that it has
 	// executed end within era_rounds+1 blocks, at most two intervals above their snapshots.
-	parameters, last := &s.config.Network.Parameters, s.lastCommit.Height
+	parameters, last := &s.GetNetwork().Parameters, s.lastCommit.Height
 	snapshotHeight := last - min(last, 2*(chain.Height(parameters.EraRounds)+1+parameters.SnapshotInterval))
 	if s.checkpoint != nil {
 		snapshotHeight = max(snapshotHeight, s.checkpoint.Certificate.Commit.SnapshotHeight)
@@ -124,7 +124,7 @@ func (s *Store) pruneUnloadedFiles(isDiskFull func() (bool, error)) error {
 		return err
 	}
 	reader := codec.NewReader(body)
-	if checkpoint := chain.ReadCheckpoint(reader, s.config.Network); reader.Finish() == nil {
+	if checkpoint := chain.ReadCheckpoint(reader, s.GetNetwork()); reader.Finish() == nil {
 		limit = max(limit, min(s.config.State.GetRetainedHeight(), checkpoint.Certificate.Commit.SnapshotHeight))
 	}
 	s.setSegments(listed)

@@ -173,7 +173,7 @@ func (s *Store) readRecord(view *segmentView, height chain.Height) (*Record, err
 
 func (s *Store) decodeRecord(body []byte, height chain.Height) (*Record, error) {
 	reader := codec.NewReader(body)
-	record := ReadRecord(reader, s.config.Network)
+	record := ReadRecord(reader, s.GetNetwork())
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode block %d: %w", height, err)
 	}

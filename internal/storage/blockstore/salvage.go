@@ -52,7 +52,7 @@ func (s *Store) decodeFrame(content []byte, offset int64) (decoded decodedFrame,
 
 func (s *Store) decodeCertificate(body []byte, location frame) (*chain.Certificate, error) {
 	reader := codec.NewReader(body)
-	certificate := chain.ReadCertificate(reader, s.config.Network)
+	certificate := chain.ReadCertificate(reader, s.GetNetwork())
 	if reader.Err() == nil && s.getThreshold(certificate) != location.threshold {
 		reader.Failf("certificate has threshold %d, expected %d", s.getThreshold(certificate), location.threshold)
 	}
@@ -256,7 +256,7 @@ func (s *Store) isValidCertificate(certificate *chain.Certificate) bool {
 	if s.config.Verifier == nil {
 		return false
 	}
-	_, err := certificate.Verify(s.config.Network, s.config.Verifier)
+	err := s.GetNetwork().VerifyCertificate(certificate, s.config.Verifier)
 	return err == nil
 }
 
@@ -265,7 +265,7 @@ func (s *Store) listCertifiedCommits() (provenCommits, error) {
 	proven := provenCommits{}
 	_, body, checkpointErr := s.readSingleFrame(checkpointFileName)
 	reader := codec.NewReader(body)
-	if checkpoint := chain.ReadCheckpoint(reader, s.config.Network); reader.Finish() == nil {
+	if checkpoint := chain.ReadCheckpoint(reader, s.GetNetwork()); reader.Finish() == nil {
 		proven.addCommit(&checkpoint.Certificate.Commit)
 	}
 	_, body, certificateErr := s.readSingleFrame(certificateFileName)

@@ -173,6 +173,9 @@ func (s *Store) checkCanceled() error {
 	return s.config.CheckCanceled()
 }
 
+// GetNetwork returns the latest epoch. No stored block is of a later one.
+func (s *Store) GetNetwork() *chain.Network { return s.config.Network.GetLatest() }
+
 // IsArchive reports whether the store keeps every block.
 func (s *Store) IsArchive() bool { return s.config.Archive }
 

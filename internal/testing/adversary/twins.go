@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
@@ -147,6 +148,8 @@ type twinHost struct{ transport transport.Transport }
 func (twinHost) GetWallTime() chain.Timestamp { return 0 }
 
 func (twinHost) GetRoundTrip() time.Duration { return 0 }
+
+func (twinHost) ListChanges() []*membership.Change { return nil }
 
 func (twinHost) ListLeaseRequests() []*chain.LeaseRequest { return nil }
 

@@ -28,6 +28,8 @@ type Attack struct {
 	ForksPerRound, BombSize int
 	// PayloadBytes is the size of a stuffed payload.
 	PayloadBytes int
+	// IsOptional lets the run end without an effect, since a change may remove the attacker first.
+	IsOptional bool
 }
 
 // forkInterval is the round length of fork_bomb.
@@ -82,7 +84,7 @@ func (s *Scenario) AddAttacker(index int, attack Attack) {
 // isKnownEquivocator reports whether an honest node holds evidence against validator.
 func (r *run) isKnownEquivocator(validator *node) bool {
 	return slices.ContainsFunc(r.nodes, func(other *node) bool {
-		return other.isHonest() && slices.Contains(other.knownEvidence, chain.ValidatorIndex(validator.id))
+		return other.isHonest() && slices.Contains(other.knownEvidence, chain.ValidatorIndex(validator.key))
 	})
 }
 
@@ -96,7 +98,7 @@ func (r *run) hasTakenEffect(behavior string) bool {
 // findAttackObstacle names a required attack that has not taken effect yet, or returns "".
 func (r *run) findAttackObstacle() string {
 	for _, subject := range r.nodes {
-		if subject.spec.Attack == nil {
+		if subject.spec.Attack == nil || subject.spec.Attack.IsOptional {
 			continue
 		}
 		behavior := subject.spec.Attack.Behaviors[0]

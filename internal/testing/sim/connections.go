@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -11,7 +10,8 @@ import (
 const observerConnectionCount = 4
 
 // connectionTable maps the PeerIDs of one process to machines. A validator's index names the machine with the
-// validator connection of that key. A standby has the id of its machine plus the number of machines.
+// validator connection of that key. A standby, and any observer of a set that can grow, has the id of its machine plus
+// the number of machines.
 type connectionTable struct {
 	identity     transport.Identity
 	leaseHolders []transport.Identity
@@ -36,10 +36,20 @@ func (n *node) findPeerNode(peer transport.PeerID) *node {
 }
 
 func (n *node) getPeerID(remote *node) transport.PeerID {
-	if n.links[remote.id].isStandby {
+	switch end := &n.links[remote.id]; {
+	case end.isStandby:
 		return remote.id + transport.PeerID(len(n.run.nodes))
+	case n.indexes[remote.id] < 0 || (end.isObserver && end.connectionID != 0):
+		return n.getObserverID(remote)
 	}
-	return remote.key
+	return transport.PeerID(n.indexes[remote.id])
+}
+
+func (n *node) getObserverID(remote *node) transport.PeerID {
+	if len(n.run.scenario.Changes) == 0 {
+		return remote.id
+	}
+	return remote.id + transport.PeerID(len(n.run.nodes))
 }
 
 // findLink returns the node's end of the connection to peer. It is closed if there is none.
@@ -67,7 +77,7 @@ func (n *node) acceptsProcess(remote *node) bool {
 // installConnection opens the node's end of the connection with id.
 func (n *node) installConnection(remote *node, id uint32) {
 	end := &n.links[remote.id]
-	end.isStandby = !n.acceptsProcess(remote)
+	end.isStandby, end.isObserver = !n.acceptsProcess(remote), !remote.isValidator()
 	end.connectionID, end.identity, end.lastArrivals = id, remote.identity, [2]time.Duration{}
 	if !remote.isValidator() || end.isStandby {
 		return
@@ -106,9 +116,6 @@ func (e endpoint) SetIdentity(own transport.Identity) {
 		e.run.closeConnection(e.node, remote, 0)
 	}
 }
-
-// SetNetwork implements transport.Connections.
-func (e endpoint) SetNetwork(*chain.Network) {}
 
 // SetLeaseHolders implements transport.Connections.
 func (e endpoint) SetLeaseHolders(holders []transport.Identity) {

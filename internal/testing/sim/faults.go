@@ -86,6 +86,10 @@ func (f *Fault) failsDiskOperation() bool {
 	return f.Kind == FaultCrashAtOperation || f.Kind == FaultKillAtOperation || f.Kind == FaultDiskError
 }
 
+func (f *Fault) losesData() bool {
+	return slices.Contains([]FaultKind{FaultWipeDisk, FaultWipeLog, FaultWipeBlocks, FaultWipeLedger, FaultRestoreDisk, FaultDamageLog, FaultTruncateLog}, f.Kind)
+}
+
 // activeFault is the state of a fault between its start and its end.
 type activeFault struct {
 	Fault

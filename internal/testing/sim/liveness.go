@@ -78,7 +78,8 @@ func (r *run) updateIsolation() {
 	r.isTopologyChanged = false
 	for _, subject := range r.nodes {
 		subject.isolation = nil
-		if subject.isRunning() && subject.isHonest() && !r.canHearQuorum(subject) {
+		// Across a change, a node without a quorum of one set can have one of another.
+		if subject.isRunning() && subject.isHonest() && len(r.scenario.Changes) == 0 && !r.canHearQuorum(subject) {
 			subject.isolation = &isolation{frontier: r.frontier, since: r.now}
 		}
 	}
@@ -209,7 +210,10 @@ func (r *run) getScheduleEnd() (end time.Duration) {
 
 // findObstacle returns the first condition for the end of the run that does not hold yet, or "".
 func (r *run) findObstacle() string {
-	lastEra := r.heal.era + chain.Era(r.scenario.EraChanges)
+	if r.finishedChangeCount < len(r.scenario.Changes) {
+		return fmt.Sprintf("change %+v is not applied", r.scenario.Changes[r.finishedChangeCount])
+	}
+	lastEra := max(r.heal.era, r.latest.FirstEra) + chain.Era(r.scenario.EraChanges)
 	if r.frontier.era < lastEra {
 		return "the eras have not changed"
 	}
@@ -225,6 +229,9 @@ func (r *run) findObstacle() string {
 	var equivocators []chain.ValidatorIndex
 	var survivors []*node
 	for _, subject := range r.nodes {
+		if subject.isHonest() && subject.spec.SecondHomeOf == nil && !subject.isRunning() {
+			return fmt.Sprintf("node %d is stopped", subject.id)
+		}
 		// A node whose own threshold the attackers reach may halt.
 		if subject.isHonest() && (subject.isRunning() || subject.spec.SecondHomeOf == nil) && subject.state != replica.StateHalted {
 			survivors, equivocators = append(survivors, subject), append(equivocators, subject.evidence...)

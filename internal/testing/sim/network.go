@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -28,8 +29,10 @@ type link struct {
 	cutCount, dropCount uint8
 	hasIntercepted      bool
 	// identity is that of the remote process. isStandby is set if this end has not given it the validator connection.
-	identity              transport.Identity
-	isStandby             bool
+	identity  transport.Identity
+	isStandby bool
+	// isObserver is set if the remote process has connected as an observer.
+	isObserver            bool
 	isBlocked, isDialing  bool
 	refusedUntil, cutTime time.Duration
 	// readsFrom is the end of a pause in reading.
@@ -93,7 +96,7 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	}
 }
 
-func (e endpoint) isQuorumAlone() bool { return e.run.network.Validators.IsQuorum(e.getWeight()) }
+func (e endpoint) isQuorumAlone() bool { return e.view.Validators.IsQuorum(e.getWeight()) }
 
 // GetUnsentBytes implements transport.Transport. It counts the live lane only for a validator that is a quorum alone.
 func (e endpoint) GetUnsentBytes(peer transport.PeerID) (byteCount int) {
@@ -132,15 +135,22 @@ func (e endpoint) Penalize(peer transport.PeerID, cause error) {
 }
 
 func (e endpoint) isHonestPeer(peer transport.PeerID) bool {
+	if int(peer) < len(e.validatorNodes) {
+		return e.validatorNodes[peer] != nil && e.validatorNodes[peer].isHonest()
+	}
 	return e.run.nodes[int(peer)%len(e.run.nodes)].isHonest()
 }
 
 // BanPeer implements transport.Transport.
 func (e endpoint) BanPeer(peer transport.PeerID) {
-	if e.run.nodes[peer].isHonest() {
-		e.recordViolation(CheckHonestPeer, "blocked honest node %d", peer)
+	holder := e.run.findHolder(e.view, chain.ValidatorIndex(peer))
+	if holder == nil {
+		return
 	}
-	for _, home := range e.run.nodes[peer].listHomes() {
+	if holder.isHonest() {
+		e.recordViolation(CheckHonestPeer, "blocked honest node %d", holder.id)
+	}
+	for _, home := range holder.listHomes() {
 		e.links[home.id].isBlocked = true
 		e.run.closeConnection(e.node, home, 0)
 	}
@@ -186,7 +196,7 @@ func (r *run) closeConnection(local, remote *node, detectionDelay time.Duration)
 // then. Each event that makes it possible again calls scheduleDial.
 func (r *run) scheduleDial(first, second *node) {
 	forward, backward := &first.links[second.id], &second.links[first.id]
-	if first.key == second.key || forward.isDialing || !first.isRunning() || !second.isRunning() {
+	if first.getOriginal() == second.getOriginal() || forward.isDialing || !first.isRunning() || !second.isRunning() {
 		return
 	}
 	forward.isDialing, backward.isDialing = true, true
@@ -196,7 +206,7 @@ func (r *run) scheduleDial(first, second *node) {
 		switch {
 		case forward.connectionID != 0 && forward.connectionID == backward.connectionID:
 		case !first.isRunning() || !second.isRunning() || first.pauseCount > 0 || second.pauseCount > 0:
-		case forward.cutCount > 0 || backward.cutCount > 0 || forward.isBlocked || backward.isBlocked:
+		case forward.cutCount > 0 || backward.cutCount > 0 || !r.authenticatesPair(first, second) || forward.isBlocked || backward.isBlocked:
 		case r.now < max(forward.refusedUntil, backward.refusedUntil):
 			r.scheduleDial(first, second)
 		case (!first.isValidator() && !first.acceptsProcess(second)) || (!second.isValidator() && !second.acceptsProcess(first)):

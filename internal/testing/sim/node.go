@@ -24,6 +24,7 @@ const (
 	logDirectory    = "log"
 	blockDirectory  = "blocks"
 	ledgerDirectory = "ledger"
+	epochDirectory  = "epochs"
 )
 
 const (
@@ -38,10 +39,13 @@ const (
 // node is one machine. Its disk and its links outlive its process.
 type node struct {
 	run *run
-	// id is the machine's index. key differs from it only in a second home, where it is the validator's index.
-	id, key transport.PeerID
-	spec    NodeSpec
+	// id is the machine's index. key is the PeerID of its last process: the validator's index if hasValidatorKey is set.
+	id, key         transport.PeerID
+	spec            NodeSpec
+	hasValidatorKey bool
+	// signer is the one of signers, the keys of the machine in the order of their use, that its last process had.
 	signer  *testkit.Signer
+	signers []*testkit.Signer
 	logger  *slog.Logger
 	disk    *memfs.FS
 
@@ -51,6 +55,7 @@ type node struct {
 	// links is indexed by machine.
 	links []link
 	connectionTable
+	epochView
 	uplinkFreeAt [2]time.Duration
 	// sendDelay is syncDelay during a step that signed, and zero otherwise.
 	sendDelay    time.Duration
@@ -88,10 +93,16 @@ type incarnation struct {
 	processRecord
 }
 
-func (n *node) isHonest() bool          { return n.spec.NewBehavior == nil }
-func (n *node) isValidator() bool       { return int(n.key) < n.run.network.Validators.Len() }
-func (n *node) getWeight() chain.Weight { return n.run.nodes[n.key].spec.Weight }
-func (n *node) isRunning() bool         { return n.incarnation != nil }
+func (n *node) isHonest() bool    { return n.spec.NewBehavior == nil }
+func (n *node) isValidator() bool { return n.hasValidatorKey }
+func (n *node) isRunning() bool   { return n.incarnation != nil }
+
+func (n *node) getWeight() chain.Weight {
+	if !n.isValidator() {
+		return 0
+	}
+	return n.view.Validators.Weights[n.key]
+}
 
 // honestProcess routes messages between the replica and the catch-up server as the node does.
 type honestProcess struct {
@@ -139,12 +150,15 @@ func (n *node) startProcess() {
 }
 
 func (n *node) openComponents() (err error) {
-	network, seed := n.run.network, n.run.random.Uint64()
+	if err := n.openEpochs(); err != nil {
+		return err
+	}
+	network, seed := n.view, n.run.random.Uint64()
 	if n.application, err = testkit.OpenApplication(network, n.disk, ledgerDirectory); err != nil {
 		return err
 	}
 	var behavior Behavior = honestBehavior{}
-	if !n.isHonest() {
+	if !n.isHonest() && n.isValidator() {
 		behavior = n.spec.NewBehavior(Environment{
 			Network: network, Index: chain.ValidatorIndex(n.key), Signer: n.signer, Verifier: testkit.Verifier{}, Seed: seed, Logger: n.logger,
 			node: n,
@@ -158,7 +172,7 @@ func (n *node) openComponents() (err error) {
 	}
 	n.application.BeforeFlush = n.store.Sync
 	n.replica, err = replica.Open(replica.Config{
-		Network: network, PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
+		Network: network, Epochs: n.epochs, PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), Connections: endpoint{n}, TakesOver: n.spec.TakesOver,
@@ -167,7 +181,11 @@ func (n *node) openComponents() (err error) {
 	if err != nil {
 		return err
 	}
-	n.process = behavior.WrapProcess(honestProcess{n.replica, n.replica.NewCatchUpServer()})
+	var process transport.Process = honestProcess{n.replica, n.replica.NewCatchUpServer()}
+	if !n.isHonest() && len(n.run.scenario.Changes) != 0 {
+		process = singleEpochProcess{process.(honestProcess), func() bool { return n.view != network }}
+	}
+	n.process = behavior.WrapProcess(process)
 	return nil
 }
 
@@ -211,7 +229,7 @@ func (n *node) stopProcess(isPowerLoss bool) {
 // handleError stops the process after a fatal error, which only an injected disk fault or an attacker may cause.
 func (n *node) handleError(err error) {
 	n.logger.Info("simulator: fatal error", "error", err)
-	if n.handleDiskError(err) {
+	if n.handleDiskError(err) || n.restartAfterRoleChange(err) {
 		return
 	}
 	n.recordViolation(CheckFatalError, "%v", err)

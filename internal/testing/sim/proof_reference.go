@@ -45,7 +45,7 @@ func (r *run) computeJustifiedThreshold(graph *dag.DAG, proof *chain.SummitProof
 			unit = unit.PreviousUnit
 		}
 		isTopLevel := seesProposal && unit == entries[header.Creator]
-		if level[header.Creator] != nil && (isTopLevel || !r.nodes[header.Creator].isHonest()) {
+		if level[header.Creator] != nil && (isTopLevel || !r.findHolder(graph.Network, header.Creator).isHonest()) {
 			weight += weights[header.Creator]
 		}
 	}

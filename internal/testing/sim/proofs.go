@@ -34,7 +34,7 @@ func (l listener) OnSummitProof(proof *chain.SummitProof) {
 	}
 	l.checkSummitProof(proof)
 	l.run.result.SummitProofCounts[proof.GetClaim().LevelCount]++
-	l.recordProof(proof.Commit.Height, proof.GetThreshold(l.run.network.Validators))
+	l.recordProof(proof.Commit.Height, proof.GetThreshold(l.view.GetValidatorsAt(proof.Commit.Height)))
 	if l.run.observeProof != nil {
 		l.run.observeProof(l.node, proof)
 	}
@@ -61,13 +61,17 @@ func (l listener) OnSpeculation(block *chain.Block, _ application.Payload, colle
 // checkSummitProof checks that a client would accept the proof, that it agrees with the order, and
 // that neither it nor a forgery from it overstates its threshold.
 func (l listener) checkSummitProof(proof *chain.SummitProof) {
-	threshold, err := proof.Verify(l.run.network, testkit.Verifier{})
+	network := l.view.FindByHeight(proof.Commit.Height)
+	threshold, err := proof.Verify(network, testkit.Verifier{})
 	if err != nil {
 		l.recordViolation(CheckSummitProof, "%v", err)
 		return
 	}
 	if threshold >= l.run.safeThreshold {
 		l.checkCommit(proof.Commit)
+	}
+	if l.replica.GetCore() == nil {
+		return
 	}
 	graph := l.replica.GetCore().GetDAG()
 	key := proofKey{proof.Confirmations[0].Body.PanoramaHash, proof.Commit.BlockID, len(proof.Confirmations)}
@@ -77,14 +81,14 @@ func (l listener) checkSummitProof(proof *chain.SummitProof) {
 	l.run.checkedProofs[key] = true
 	l.checkProofThreshold("released proof", graph, proof)
 	l.checkProofThreshold("proof with signers of other proposals", graph, addForeignSigners(graph, proof))
-	l.checkProofThreshold("proof with invented bans", graph, banAbsentValidators(l.run.network, proof))
-	if forged, _ := l.run.forgeAttestation(proof).Verify(l.run.network, testkit.Verifier{}); forged >= l.run.safeThreshold {
+	l.checkProofThreshold("proof with invented bans", graph, banAbsentValidators(network, proof))
+	if forged, _ := l.run.forgeAttestation(network, proof).Verify(network, testkit.Verifier{}); forged >= l.run.safeThreshold {
 		l.recordViolation(CheckSummitProof, "the attackers alone proved a false commit at %d%%", forged)
 	}
 }
 
 func (n *node) checkProofThreshold(description string, graph *dag.DAG, proof *chain.SummitProof) {
-	accepted, _ := proof.Verify(n.run.network, testkit.Verifier{})
+	accepted, _ := proof.Verify(graph.Network, testkit.Verifier{})
 	if accepted < n.run.safeThreshold {
 		return
 	}
@@ -134,18 +138,18 @@ func listAbsentValidators(validators *chain.ValidatorSet, proof *chain.SummitPro
 
 // forgeAttestation returns a proof of a false commit: the proposal of proof, and a confirmation by
 // every attacker, banned or not.
-func (r *run) forgeAttestation(proof *chain.SummitProof) *chain.SummitProof {
+func (r *run) forgeAttestation(network *chain.Network, proof *chain.SummitProof) *chain.SummitProof {
 	commit := proof.Commit
 	commit.OutcomeCount++
-	forged := testkit.NewSummitProof(r.network, commit, proof.PreviousEra, proof.Proposal.Creator)
+	forged := testkit.NewSummitProof(network, commit, proof.PreviousEra, proof.Proposal.Creator)
 	forged.Proposal, forged.Attestation[0].LevelCount = proof.Proposal, chain.MaxLevelCount
 	body := *proof.Confirmations[0].Body
 	body.PanoramaHash = chain.HashConfirmation(proof.Proposal.ID, forged.Attestation.Append(nil))
 	body.Seal(r.network.ChainID)
-	for creator := range chain.ValidatorIndex(r.network.Validators.Len()) {
-		if attacker := r.nodes[creator]; !attacker.isHonest() && creator != proof.Proposal.Creator {
+	for creator := range chain.ValidatorIndex(network.Validators.Len()) {
+		if attacker := r.findHolder(network, creator); attacker != nil && !attacker.isHonest() && creator != proof.Proposal.Creator {
 			header := &chain.Header{Body: &body, Creator: creator}
-			header.Sign(attacker.signer)
+			header.Sign(&testkit.Signer{PublicKey: network.Validators.Keys[creator]})
 			forged.Confirmations = append(forged.Confirmations, header)
 		}
 	}

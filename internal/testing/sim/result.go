@@ -61,6 +61,7 @@ type Result struct {
 	Duration   time.Duration
 	RoundCount int
 	Era        chain.Era
+	Epoch      chain.Epoch
 	Height     chain.Height
 	EntryCount int
 	// These sum the counters of the honest nodes.
@@ -86,6 +87,8 @@ type Result struct {
 	// LongIsolationCount counts nodes that were checked after a long time without a quorum.
 	LongIsolationCount int
 	PenaltyCount       int
+	// RoleChangeCount counts the restarts after a key has joined or left, and EpochOfferCount the dials that got epochs instead of a connection.
+	RoleChangeCount, EpochOfferCount int
 	// These sum the counters of all honest processes.
 	CatchUpCount, FetchedUnitCount, StallCount, LeaderTimeoutCount, TipCollectionCount, WindowCollectionCount uint64
 

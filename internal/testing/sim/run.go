@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership/membershiptest"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
@@ -43,10 +44,13 @@ type run struct {
 	progress
 	proofRecord
 	leaseRecord
+	epochRecord
+	changeRecord
 	scenario *Scenario
 	options  Options
-	network  *chain.Network
-	nodes    []*node
+	// network is the genesis.
+	network *chain.Network
+	nodes   []*node
 	// sharedKeyNodes lists the second homes and their originals.
 	sharedKeyNodes []*node
 	random         *rand.Rand
@@ -98,33 +102,40 @@ func Run(scenario *Scenario, options Options) (result *Result) {
 
 func newRun(scenario *Scenario, options Options) *run {
 	network, _ := testkit.NewNetwork(scenario.GetWeights(), scenario.Parameters)
+	if len(scenario.Changes) != 0 {
+		membershiptest.AddGovernance(network)
+	}
 	created := &run{
-		scenario: scenario, options: options, network: network, random: rand.New(rand.NewPCG(scenario.Seed, 1)),
+		epochRecord: epochRecord{latest: network, keyHolders: map[chain.PublicKey]*node{}},
+		scenario:    scenario, options: options, network: network, random: rand.New(rand.NewPCG(scenario.Seed, 1)),
 		result: &Result{Scenario: scenario, FaultCounts: map[FaultKind]int{}}, commits: map[chain.Height]chain.Commit{},
 	}
 	created.checkedProofs, created.speculatedCommits = map[proofKey]bool{}, map[chain.Hash]chain.Commit{}
 	created.signingHomes = map[signingRight]signingHome{}
 	created.logger = created.newLogger()
-	var hostileWeight chain.Weight
 	for index, spec := range scenario.Nodes {
 		created.nodes = append(created.nodes, &node{
 			run: created, id: transport.PeerID(index), key: transport.PeerID(index), spec: spec, signer: testkit.NewSigner(index), logger: created.logger.With("node", index),
 			disk: memfs.New(created.random.Uint64()), reads: freshness.NoReads{}, links: make([]link, len(scenario.Nodes)),
-			nodeRecord: nodeRecord{publishedUnits: map[unitPosition]chain.Hash{}},
+			nodeRecord: nodeRecord{publishedUnits: map[unitPosition]chain.Hash{}, evidenceRecords: map[chain.ValidatorIndex]*chain.Evidence{}},
 		})
+		subject := created.nodes[index]
 		if spec.SecondHomeOf != nil {
-			created.nodes[index].shareKey(created.nodes[*spec.SecondHomeOf])
+			subject.shareKey(created.nodes[*spec.SecondHomeOf])
+			continue
 		}
-		if spec.NewBehavior != nil {
-			hostileWeight += spec.Weight
+		if spec.Weight == 0 && len(scenario.Changes) != 0 {
+			// A key that joins must be a point of the curve.
+			subject.signer = &testkit.Signer{PublicKey: membershiptest.DeriveKey("joiner", index)}
 		}
+		subject.signers, created.keyHolders[subject.signer.PublicKey] = []*testkit.Signer{subject.signer}, subject
 	}
 	for _, subject := range created.nodes {
-		subject.validatorNodes = slices.Clone(created.nodes[:network.Validators.Len()])
-		subject.leaseHolders = make([]transport.Identity, network.Validators.Len())
+		subject.indexes = slices.Repeat([]int{-1}, len(created.nodes))
+		subject.setView(network)
 	}
 	created.assignProcessors()
-	created.safeThreshold = network.Validators.ToPercent(hostileWeight) + 1
+	created.safeThreshold = created.computeHostilePercent(network) + 1
 	return created
 }
 
@@ -161,6 +172,9 @@ func (r *run) scheduleScenario() {
 		r.scheduleAction(0, r.submitEntry)
 	}
 	r.scheduleAction(pollInterval, r.runPeriodicChecks)
+	if len(r.scenario.Changes) != 0 {
+		r.scheduleAction(0, r.advanceChanges)
+	}
 	if r.scenario.script != nil {
 		r.scenario.script(r)
 	}

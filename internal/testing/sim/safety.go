@@ -33,6 +33,8 @@ type nodeRecord struct {
 	reportedHeights chain.FinalHeights
 	reportedCommit  chain.Commit
 	knownEvidence   []chain.ValidatorIndex
+	// evidenceRecords has the last record that the node has reported against each index.
+	evidenceRecords map[chain.ValidatorIndex]*chain.Evidence
 	// isolation is set while the node cannot hear a quorum.
 	isolation *isolation
 	// validatedUnits holds the ids of this validator's units that checkNewUnits has evaluated.
@@ -97,7 +99,7 @@ func (n *node) inspectOutgoing(message []byte) {
 	}
 	// A node relays the shards of other leaders while a job syncs its own unit.
 	if kind == wire.KindShard && n.hasDiskJob() {
-		shard, err := broadcast.DecodeShard(n.run.network, message)
+		shard, err := broadcast.DecodeShard(n.view, message)
 		if err == nil && shard.Key.Leader != chain.ValidatorIndex(n.key) {
 			return
 		}
@@ -180,7 +182,13 @@ func (l listener) OnCertificate(certificate *chain.Certificate) {
 	if !l.isHonest() {
 		return
 	}
-	threshold, err := certificate.Verify(l.run.network, testkit.Verifier{})
+	threshold, err := l.epochs.GetHistory().VerifyCertificate(certificate)
+	if err == nil {
+		// The heights of a node refer to the set of each block, not to the genesis.
+		threshold = certificate.GetThreshold(l.view.GetValidatorsAt(certificate.Commit.Height))
+	} else if l.isLastOfUnknownEpoch(&certificate.Commit) {
+		threshold, err = certificate.Verify(l.view, testkit.Verifier{})
+	}
 	l.recordProof(certificate.Commit.Height, threshold)
 	l.certifiedHeights.RaiseHeight(certificate.Commit.Height, threshold)
 	if err != nil {
@@ -190,18 +198,23 @@ func (l listener) OnCertificate(certificate *chain.Certificate) {
 	}
 }
 
+// isLastOfUnknownEpoch reports whether commit is of the node's epoch, and announces the next.
+func (n *node) isLastOfUnknownEpoch(commit *chain.Commit) bool {
+	return commit.Epoch == n.view.Epoch && commit.Epoch == n.epochs.GetNetwork().Epoch && commit.NextEpochHash != n.view.GetEpochHash()
+}
+
 // OnEvidence checks that there is one valid record per equivocator and none against an honest key.
 func (l listener) OnEvidence(evidence *chain.Evidence) {
 	validator := evidence.GetValidator()
-	if err := evidence.Verify(l.run.network, testkit.Verifier{}); err != nil {
+	if err := evidence.Verify(l.view, testkit.Verifier{}); err != nil {
 		l.recordViolation(CheckEvidence, "%v", err)
-	} else if l.run.nodes[validator].isHonest() {
+	} else if l.run.findHolder(l.view, validator).isHonest() {
 		l.run.recordViolation(CheckDoubleSigning, "node %d holds evidence against honest validator %d at era %d, sequence %d", l.id, validator, evidence.GetEra(), evidence.First.Sequence)
 	}
 	if slices.Contains(l.evidence, validator) {
 		l.recordViolation(CheckEvidence, "reported a second record against validator %d", validator)
 	}
-	l.evidence = append(l.evidence, validator)
+	l.evidence, l.evidenceRecords[validator] = append(l.evidence, validator), evidence
 	if !slices.Contains(l.knownEvidence, validator) {
 		l.knownEvidence = append(l.knownEvidence, validator)
 	}
@@ -247,7 +260,7 @@ func (n *node) checkStep() {
 	if n.timerStreak > maxTimerStreak {
 		n.recordViolation(CheckIsolation, "ran %d steps without receiving a message", n.timerStreak)
 	}
-	if n.state == replica.StateHalted && min(n.spec.Threshold, chain.NetworkThreshold) >= n.run.safeThreshold {
+	if n.state == replica.StateHalted && !n.view.IsHalted && min(n.spec.Threshold, chain.NetworkThreshold) >= n.run.safeThreshold {
 		n.recordViolation(CheckHalt, "halted: %s", n.replica.GetStatus().Reason)
 	}
 	if len(n.evidence) < len(n.knownEvidence) {
@@ -288,7 +301,7 @@ func (n *node) collectCounters() {
 	result.LeaderTimeoutCount += counters.LeaderTimeouts
 	result.TipCollectionCount += counters.TipCollections
 	result.WindowCollectionCount += counters.WindowCollections
-	bound := int(n.run.network.Parameters.Window) * n.run.network.Validators.Len()
+	bound := int(n.view.Parameters.Window) * n.view.Validators.Len()
 	for index, view := range n.replica.GetValidatorViews(n.getLocalTime()) {
 		result.MaxStoredForks = max(result.MaxStoredForks, view.PeakStoredForks)
 		if view.PeakStoredForks > bound && n.run.safeThreshold <= chain.NetworkThreshold+1 {

@@ -32,6 +32,8 @@ type Scenario struct {
 	// SubmitInterval is the mean time between client entries. Zero leaves the network idle.
 	SubmitInterval time.Duration
 	Faults         []Fault
+	// Changes are applied in order. The run does not end before the last.
+	Changes []Change
 	// MinDuration is the earliest heal time. The network heals when the last fault has ended.
 	MinDuration time.Duration
 	// EraChanges is the number of era changes that every honest node must make after the heal.
@@ -146,6 +148,9 @@ func (s *Scenario) String() string {
 	}
 	for _, fault := range s.Faults {
 		fmt.Fprintf(&text, "fault: %+v\n", fault)
+	}
+	for _, change := range s.Changes {
+		fmt.Fprintf(&text, "change: %+v\n", change)
 	}
 	return text.String()
 }

@@ -29,7 +29,7 @@ func (n *node) shareKey(original *node) {
 
 // startSecondHome gives the machine the home that kind describes, and starts it.
 func (n *node) startSecondHome(kind FaultKind) {
-	original := n.run.nodes[n.key]
+	original := n.getOriginal()
 	switch kind {
 	case FaultRunCopy:
 		n.disk = original.disk.CopyFiles()
@@ -66,5 +66,5 @@ func (f *activeFault) applySecondHomeFault() {
 
 // listHomes returns the machines that have the node's key.
 func (n *node) listHomes() []*node {
-	return slices.DeleteFunc(slices.Clone(n.run.nodes), func(other *node) bool { return other.key != n.key })
+	return slices.DeleteFunc(slices.Clone(n.run.nodes), func(other *node) bool { return other.getOriginal() != n.getOriginal() })
 }

@@ -24,7 +24,7 @@ func (n *node) checkNewUnits() {
 		n.validity = validityCursor{graph: graph}
 	}
 	for _, unit := range graph.GetUnits()[n.validity.unitCount:] {
-		creator := n.run.nodes[unit.Creator]
+		creator := n.run.findHolder(graph.Network, unit.Creator)
 		if unit.Proposal == nil || creator.isHonest() || creator.validatedUnits[unit.ID] {
 			continue
 		}

@@ -1,0 +1,44 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
+)
+
+// LoadEpochs sets Epochs, and replaces Network, which is the genesis, by the latest epoch. It needs no lock.
+func (h *Home) LoadEpochs() (err error) {
+	if h.Epochs, err = epochstore.Open(storage.OSFS{}, h.GetPath(EpochsDirectory), h.Network, sigverify.New()); err == nil {
+		h.Network = h.Epochs.GetNetwork()
+	}
+	return err
+}
+
+// activateNextKey replaces a retired key by NextKeyFile once that is in the set. The rename erases
+// the retired key, with which a thief could help to continue an old epoch.
+func (h *Home) activateNextKey() error {
+	if !membership.GetState(h.Network).IsRetired(h.Key.GetPublicKey()) {
+		return nil
+	}
+	next, err := keys.Load(h.GetPath(NextKeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if _, isInSet := h.Network.Validators.FindIndex(next.GetPublicKey()); !isInSet {
+		return nil
+	}
+	if err := os.Rename(h.GetPath(NextKeyFile), h.GetPath(KeyFile)); err != nil {
+		return fmt.Errorf("the chain has retired the key in %s; replace that file by %s: %w", KeyFile, NextKeyFile, err)
+	}
+	h.Key = next
+	return storage.OSFS{}.SyncDirectory(h.Directory)
+}
