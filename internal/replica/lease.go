@@ -58,7 +58,8 @@ func (r *Replica) isAbstaining() bool {
 
 // isAbleToVote reports whether a lease would make this process vote.
 func (r *Replica) isAbleToVote() bool {
-	isCurrent := !r.catchUp.IsActive() || (r.standby.isActive && r.catchUp.IsCaughtUp())
+	// The request of a validator that waits for the next era ends this one early.
+	isCurrent := !r.catchUp.IsActive() || r.catchUp.IsAwaitingEra() || (r.standby.isActive && r.catchUp.IsCaughtUp())
 	hasEarlierEras := r.checkpoint == nil || r.config.Store.GetLastCommit().Height >= r.checkpoint.Block.Height
 	return isCurrent && r.isStarted() && r.getProvenEra() == r.era && hasEarlierEras &&
 		r.reports.haltReason == "" && !r.isBanned() && r.allowsRounds() && !r.config.IsRebuilding && !r.config.IsRetired

@@ -34,6 +34,16 @@ The cost: a validator that only polls gets blocks up to 0.4 s later. A link with
 `TestValidatorJoinsALargeEraOverALongRoundTrip` required 1,500 blocks, so that the network signs more than a page of units per round trip. It had 1,344 in the commit that added it,
 because even a fault-free round of that scenario takes 42 ms. The test now also runs with faster links between the other validators, and requires 1,500 there.
 
+## A distant validator and its lease
+
+`TestValidatorReturnsOverARoundTripOfOneSecond` passed only by its seed: 2 of 24 seeds failed, and 6 of 16 on an earlier commit. The validator joined at the start of an era and requested its lease,
+which ended that era. It learned of the next one too late to join, probed its link again, and so missed a further era.
+
+| change | seconds from the return until it votes, 16 seeds |
+| --- | --- |
+| A link that has passed is not probed again | 21, and 29 in two seeds |
+| and the request precedes the join, so that the early end is the era start that it waits for | 19 to 21 |
+
 ## A validator that is a quorum alone
 
 The same tester saw its peers reach under half of its height, behind an uplink of 3 Mbit/s at 3,000 transfers/s. The wait for confirmations is every other leader's backpressure, and this one had none.

@@ -95,6 +95,9 @@ func (c *Client) IsJoinPostponed() bool {
 	return c.now < c.joinAt && c.IsChainGrowing()
 }
 
+// IsAwaitingEra reports whether the validator follows the stream only until the next era starts.
+func (c *Client) IsAwaitingEra() bool { return c.IsActive() && c.passedAt != 0 && c.IsCaughtUp() }
+
 // hasChainStopped waits longer on a narrow link, where a probe and one poll of a lagging peer can take seconds.
 func (c *Client) hasChainStopped() bool {
 	return !c.IsChainGrowing() && (!c.requiresProbe() || c.now >= c.provenAt+maxCurrentLag)
@@ -152,7 +155,9 @@ func (c *Client) advanceJoin() {
 	mayJoin := c.IsCaughtUp() || c.blockFailureCount >= maxOptionalFailures || !c.hasConnectedPeer()
 	isEraStart := c.getHeight() <= c.getTargetHeight()+eraStartBlockCount
 	if c.IsCaughtUp() && c.roundTrip > distantRoundTrip && !isEraStart && c.IsChainGrowing() {
-		c.isFollowing = true
+		if c.isFollowing = true; c.hasPassedProbe && c.passedAt == 0 {
+			c.passedAt = c.now
+		}
 	}
 	if c.requiresProbe() && !c.hasChainStopped() {
 		c.advanceProbe()

@@ -16,7 +16,9 @@ import (
 // The chain grows by about 35 blocks per round trip of the returning validator.
 func TestValidatorReturnsOverARoundTripOfOneSecond(t *testing.T) {
 	t.Parallel()
-	checkReturnOverLongRoundTrip(t, NewScenario(1, 7), 1500)
+	for _, seed := range []uint64{1, 7, 9} {
+		checkReturnOverLongRoundTrip(t, NewScenario(seed, 7), 1500)
+	}
 }
 
 // The network signs about one ordinary page of units per round trip, and then more than a page holds.
