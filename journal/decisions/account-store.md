@@ -50,7 +50,7 @@ Decoded entries (184 bytes each) were at first allocated per block, which was 8%
 
 ## Second design: shards with sorted deltas
 
-The first design is in c0ae835; ea3c7a4 replaced it. [The manual](../../docs/ledger.md#performance) compares both with Pebble. The machine was
+The first design is in c0ae835; ea3c7a4 replaced it. [The last section](#the-second-design-under-rules-version-2) compares it with Pebble. The machine was
 overloaded by other jobs throughout, so byte counts are exact and times are not.
 
 ### Problems
@@ -152,3 +152,65 @@ Five validators pinned to one core, 3,000 transfers/s, rounds of 50 ms, 150 s, o
 
 This decides nothing. Simultaneous runs had the same stalls whatever their store, and the old flush does no visible harm on this machine's disk.
 Only machines like the testbed's can show the difference. Anonymous memory peaked at 126 to 132 MiB with either size.
+
+## The second design under rules version 2
+
+These figures precede [the changes for large states](large-state.md).
+Measured on one core of a busy Intel Xeon (Emerald Rapids) VM, unless a section says otherwise. Senders and recipients approximate a
+Zipf distribution with exponent 1. A block has 150 transfers, as at 3,000/s in rounds of 50 ms. A range covers three runs; other figures are single
+runs. [performance.md](../../docs/performance.md) has the costs in a whole network.
+
+```sh
+cd internal/payments/ledger/comparison
+go test -cpu 1 -timeout 1h -bench '(Ledger|Pebble)/./cache=warm' -benchtime 10240x
+go test -cpu 1 -timeout 1h -bench '(Ledger|Pebble)/accounts=10M/cache=bounded' -benchtime 1024x
+go test -cpu 1 -timeout 1h -bench Restore -benchtime 1x
+```
+
+The runs with 100 million accounts need up to 15 GB of disk.
+
+### Compared with Pebble
+
+Each store executes the same 1.5 million transfers, with flushes and without a redo log or signature checks. Pebble v2.1.7 has Bloom filters, no
+compression, a 64 MiB cache and a write-back map as large as an overlay. Only the ledger also decodes payloads, keeps the replay set, and computes ids and
+all roots. The state root takes 0.5 to 0.65 µs per transfer in blocks of 300, and 0.3 to 0.4 µs in blocks of 4,000 (`go test ./internal/payments/proof/accountproof -bench AddBlock`).
+
+| | store | 1 million accounts | 10 million | 100 million |
+| --- | --- | --- | --- | --- |
+| µs per transfer in the median block | ledger | 2.0 to 2.1 | 2.2 to 2.3 | 2.5 |
+| | Pebble | 2.3 | 8.6 | |
+| CPU µs per transfer, with flushes | ledger | 2.7 to 2.9 | 3.8 to 4.0 | 11 |
+| | Pebble | 3.6 | 11 | |
+| bytes written per transfer | ledger | 71 to 80 | 87 | 108 |
+| | Pebble | 22 | 67 | |
+| ms to reopen, before the replay | ledger | 10 to 12 | 12 to 14 | 22 |
+| | Pebble | 3 | 5 | |
+| CPU s to create the genesis state | ledger | 0.9 | 9.5 to 10 | 99 |
+| | Pebble | 3.3 | 32 | |
+
+From 10 million accounts on, these runs end before a base is rewritten.
+
+### A state that exceeds the memory
+
+The benchmark evicts all files from the page cache whenever a third of their size has been read. With 10 million accounts, a transfer then takes 22 µs and
+reads 9 KB. With Pebble it takes 79 µs and reads 5 KB.
+
+### Restore time
+
+A ledger at the genesis restores the snapshot four intervals (614,000 transfers) later. The time is the CPU time of both sides, without a network.
+The replay set is 2.9 MB of what is fetched.
+
+| | 1 million accounts | 10 million |
+| --- | --- | --- |
+| MB fetched | 4.2 | 5.1 |
+| MB written | 22 | 15 |
+| seconds | 0.08 | 0.42 |
+
+### Whole nodes
+
+These runs had transfers with nonces, on an AMD EPYC (Zen 5) VM.
+
+| run, with one validator | result |
+| --- | --- |
+| 50 million accounts, 3,000 transfers/s for 170 s, `bulrush-testbed run` with `--set consensus.min_round=50ms` | p99 119 ms; 81 MiB of anonymous memory and 2.9 GiB mapped; no wait for a flush |
+| 100 million accounts from `genesis build`, 40 transfers | voting 83 s after the first start, and 0.4 s after a start that follows SIGKILL; 5.8 GiB in `data/ledger` |
