@@ -53,6 +53,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The tail of the latency](decisions/latency-tail.md)
 - [Leader scoring](decisions/leader-scoring.md)
 - [Leases in blocks](decisions/leases-in-blocks.md)
+- [A state that exceeds the memory](decisions/large-state.md)
 - [An even and lower cost per block](decisions/ledger-cost.md)
 - [Four assumptions about libraries and system calls](decisions/library-assumptions.md)
 - [Link faults in the testbed](decisions/link-faults.md)
@@ -71,6 +72,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The portable verifier](decisions/portable-verifier.md)
 - [Refusals and nonces that a caller can act on](decisions/refusals.md)
 - [Second reading of the tests that bug fixes replaced](decisions/replaced-tests.md)
+- [Observers behind observers, and archives of height ranges](decisions/readers-and-history.md)
 - [The replay set](decisions/replay-set.md)
 - [Results before rules version 2](decisions/results-with-nonces.md)
 - [Resumption after a heal](decisions/resumption.md)

@@ -32,7 +32,9 @@ func CheckReferences(directory string, settings config.Config) error {
 		failures = append(failures, checkPeerNames(unlocked.Genesis, &settings.Peers), checkFaucetAmount(unlocked))
 	}
 	if genesisErr == nil && keyErr == nil {
-		peerAddress = ""
+		if !settings.Peers.ServesObservers {
+			peerAddress = ""
+		}
 		if index, isValidator := unlocked.Network.Validators.FindIndex(unlocked.Key.GetPublicKey()); isValidator {
 			peerAddress = getPeerListenAddress(unlocked, index)
 		}

@@ -215,6 +215,8 @@ func (n *node) collectPeers(w *metricWriter) {
 		labels := []string{"peer", "observer:" + strconv.Itoa(int(peer.ID-transport.FirstObserverID))}
 		if peer.IsValidator {
 			labels[1] = n.getValidatorName(chain.ValidatorIndex(peer.ID))
+		} else if peer.IsUpstream {
+			labels[1] = "upstream:" + strconv.Itoa(int(peer.ID))
 		}
 		writeFlag(w, "peer_responsive", "1 if the peer is connected and responds to probes.", peer.IsResponsive, labels...)
 		writeMetric(w, "peer_sent_bytes_total", "Frame bytes sent to the peer.", peer.SentBytes, labels...)

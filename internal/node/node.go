@@ -204,9 +204,16 @@ func (n *node) openMesh() (err error) {
 	meshConfig := mesh.Config{
 		Network: n.home.Network, Key: n.home.Key, Addresses: n.addressBook.initialAddresses, OnAddress: n.addressBook.recordAddress,
 		MaxObservers: n.home.Config.Peers.MaxObservers, ComputeResponseAllowance: catchup.ComputeResponseAllowance, Logger: n.logger,
+		ReservedObservers: n.home.Config.Peers.ReservedObservers,
 	}
-	if n.isValidator {
-		address := getPeerListenAddress(n.home, n.validatorIndex)
+	for _, upstream := range n.home.Config.Peers.Upstreams {
+		meshConfig.Upstreams = append(meshConfig.Upstreams, mesh.Upstream(upstream))
+	}
+	if n.isValidator || n.home.Config.Peers.ServesObservers {
+		address := n.home.Config.Peers.ListenAddress
+		if n.isValidator {
+			address = getPeerListenAddress(n.home, n.validatorIndex)
+		}
 		listener, err := mesh.Listen(address)
 		if err != nil {
 			return fmt.Errorf("peers.listen_address: %w", err)
@@ -272,6 +279,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
 	replicaConfig.Listener, replicaConfig.Profiler, replicaConfig.Reads = &n.events, n.profiler, n.payments
 	replicaConfig.Connections, replicaConfig.TakesOver, replicaConfig.IsRebuilding = n.mesh, n.takesOver, n.rebuild != nil
+	replicaConfig.HasUpstreams = !n.isValidator && len(settings.Peers.Upstreams) != 0
 	cryptorand.Read(replicaConfig.Entropy[:])
 	observerWork := newObserverWorkQueue()
 	replicaConfig.QueueObserverWork, n.services = observerWork.queueWork, append(n.services, observerWork.runJobs)

@@ -75,7 +75,9 @@ func (n *node) computeReachability(views []replica.ValidatorView, peers []mesh.P
 		}
 	} else {
 		for _, peer := range peers {
-			isReachable[peer.ID] = peer.IsResponsive
+			if peer.IsValidator {
+				isReachable[peer.ID] = peer.IsResponsive
+			}
 		}
 	}
 	result.missingByCause = map[absenceCause][]chain.ValidatorIndex{}
@@ -227,7 +229,7 @@ func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mes
 	}
 	connectedCount, validatorCount := 0, 0
 	for _, peer := range peers {
-		if peer.IsValidator {
+		if peer.IsValidator || peer.IsUpstream {
 			validatorCount++
 			if peer.IsConnected {
 				connectedCount++
@@ -235,6 +237,8 @@ func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mes
 		}
 	}
 	switch state := current.status.State; {
+	case connectedCount == 0 && validatorCount > 0 && peers[0].IsUpstream:
+		causes = append(causes, fmt.Sprintf("no node of peers.upstreams is connected (%s: %s)", peers[0].Address, n.describeProblem(&peers[0])))
 	case connectedCount == 0 && validatorCount > 0:
 		causes = append(causes, fmt.Sprintf("no validator is connected (%s: %s)", n.getValidatorName(chain.ValidatorIndex(peers[0].ID)), n.describeProblem(&peers[0])))
 	case !status.IsValidator:

@@ -136,12 +136,12 @@ func (r *Replica) repeatChanges() {
 	r.deadline = min(r.deadline, r.changes.repeatAt)
 }
 
-// handleChange takes a change from a validator, or from an observer, for which this validator then spreads it.
+// handleChange takes a change from a validator, or from an observer, for which this node then spreads it.
 func (r *Replica) handleChange(peer transport.PeerID, encoded []byte) {
 	cost, isFromValidator := 1+len(encoded)/changeBytesPerToken, int(peer) < r.validators.Len()
 	isHeld := func(held *membership.Change) bool { return bytes.Equal(held.Append(nil), encoded) }
 	switch {
-	case !r.isValidator:
+	case !r.isValidator && isFromValidator:
 		return
 	case isFromValidator && !r.chargeWork(chain.ValidatorIndex(peer), cost):
 		return

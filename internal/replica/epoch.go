@@ -95,7 +95,7 @@ func (r *Replica) replaceNetwork() {
 	r.config.Network, r.validators = network, network.Validators
 	r.announceEpoch(network)
 	r.config.Connections.SetNetwork(network)
-	r.scheduler.SetWeights(r.validators.Weights)
+	r.scheduler.SetWeights(r.getServedWeights())
 	r.catchUp.SetNetwork(network)
 	r.buildPeerComponents()
 	r.aggregation.sealer.SetValidators(r.validators)

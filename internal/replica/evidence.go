@@ -12,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/requester"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
@@ -34,7 +35,7 @@ type followerEvidenceState struct {
 
 func (r *Replica) newBanRequester() *requester.Requester[chain.ValidatorIndex] {
 	return requester.New[chain.ValidatorIndex](requester.Config{
-		Weights: r.validators.Weights, IsUsable: r.config.Transport.IsConnected, Random: r.random,
+		Weights: catchup.SelectPeerWeights(r.validators, r.config.HasUpstreams), IsUsable: r.config.Transport.IsConnected, Random: r.random,
 		MaxInFlight: 16, MaxInFlightPerPeer: 2, MinTimeout: time.Second, MaxTimeout: 4 * time.Second,
 	})
 }

@@ -304,7 +304,7 @@ func (r *Replica) admitForwardedEntries(peer transport.PeerID, entries []byte) {
 			peers.Penalize(peer, err)
 		}
 	}
-	if r.isRunning {
+	if r.isRunning || !r.isValidator && r.reads.isInService.Load() {
 		r.config.QueueObserverWork(len(entries), admitBatch)
 	}
 }

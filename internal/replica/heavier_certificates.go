@@ -166,7 +166,7 @@ func (r *Replica) handleCertificateMessage(peer transport.PeerID, encoded []byte
 	switch {
 	case err != nil:
 	case certificate == nil:
-		if r.isValidator {
+		if r.isValidator || peer >= transport.FirstObserverID {
 			// After a refusal, the next request goes to another peer.
 			r.scheduler.EnqueueResponse(r.now, peer, scheduler.ClassControl, func(int) ([]byte, int) {
 				return r.buildCertificateResponse(&heights), len(encoded)

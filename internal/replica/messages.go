@@ -62,7 +62,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case encoded[0] >= transport.FirstOptionalKind:
 	case encoded[0] >= transport.FirstCatchUpResponseKind:
 		r.recordFailure(r.catchUp.HandleMessage(now, peer, encoded))
-	case !r.isValidator:
+	case !r.isValidator && (int(peer) < r.validators.Len() || encoded[0] != wire.KindForward):
 	case int(peer) < r.validators.Len():
 		r.traffic[peer].ReceivedBytes += uint64(len(encoded))
 		r.handleValidatorMessage(chain.ValidatorIndex(peer), encoded)

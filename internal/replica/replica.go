@@ -46,6 +46,8 @@ type Config struct {
 	Application application.Application
 	Transport   transport.Transport
 	Connections transport.Connections
+	// HasUpstreams is set if the peers of an observer are nodes that its operator has named, instead of the validators with their ids.
+	HasUpstreams bool
 	// Call Advance after a read has begun in Reads.
 	Reads freshness.ReadQueue
 	// UplinkBytesPerSecond selects the code of a broadcast: a slow uplink takes more and smaller shards.
@@ -159,7 +161,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		traffic: make([]PeerTraffic, count), peakForks: make([]int, count), rules: new(rulesWatcher),
 		exchange: newEpochExchange(config.Network), changes: newChangePool(),
 	}
-	r.scheduler = scheduler.New(r.validators.Weights, config.Transport)
+	r.scheduler = scheduler.New(r.getServedWeights(), config.Transport)
 	r.scheduler.SetRoundTripFunc(config.Connections.MeasureRoundTrip)
 	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	if config.TakesOver && !r.isValidator {
@@ -170,7 +172,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.aggregation = newAggregationState(&config, r.self)
 	r.catchUp = catchup.NewClient(catchup.ClientConfig{
 		Network: config.Network, Self: r.getSelfID(), Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
-		Transport: r.rules, Seed: r.random.Uint64(), Follow: !r.isValidator, Logger: config.Logger,
+		Transport: r.rules, Seed: r.random.Uint64(), Follow: !r.isValidator, HasUpstreams: config.HasUpstreams, Logger: config.Logger,
 		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes, ReplacePeer: config.Connections.ReplacePeer,
 		GetReportedHeight: r.getMaxReportedHeight,
 	})

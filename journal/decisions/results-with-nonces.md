@@ -151,7 +151,7 @@ In `steady` a round takes 64 ms, and the median transfer 3.8 rounds. The three l
 2. **Five validators' work in turn**, about 4.5 ms each a round, of which signatures are 28% ([cpu-per-round.md](cpu-per-round.md)). It doubles in `dense` and grows with the payload in `burst`.
 3. **The coded broadcast**, until most validators have decoded the proposal: about 23 ms.
 
-[ledger.md](../../docs/ledger.md#performance) has the account store's and the verifiers' benchmarks.
+[The account store](account-store.md) has its benchmarks.
 
 ## Interfaces
 

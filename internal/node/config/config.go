@@ -45,6 +45,10 @@ type Peers struct {
 	AdvertisedAddress string `toml:"advertised_address"`
 	MaxObservers      int    `toml:"max_observers"`
 	UplinkMbit        int    `toml:"uplink_mbit_per_second"`
+	// ServesObservers makes an observer listen. A validator always does.
+	ServesObservers   bool              `toml:"serve_observers"`
+	ReservedObservers []chain.PublicKey `toml:"reserved_observers"`
+	Upstreams         []Upstream        `toml:"upstreams"`
 	// Addresses overrides the addresses of validators, by validator name.
 	Addresses map[string]string `toml:"addresses"`
 }

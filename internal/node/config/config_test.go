@@ -7,11 +7,19 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 )
+
+var nodeKey = keys.FromSeed([32]byte{1}).GetPublicKey()
 
 func TestSavedFileLoadsBackAndMentionsEveryKey(t *testing.T) {
 	changed := Config{
-		Peers: Peers{ListenAddress: ":1", AdvertisedAddress: "[2001:db8::1]:2", MaxObservers: 3, UplinkMbit: 20, Addresses: map[string]string{"a.b": "host:4"}},
+		Peers: Peers{
+			ListenAddress: ":1", AdvertisedAddress: "[2001:db8::1]:2", MaxObservers: 3, UplinkMbit: 20, Addresses: map[string]string{"a.b": "host:4"},
+			ServesObservers: true, ReservedObservers: []chain.PublicKey{nodeKey}, Upstreams: []Upstream{{nodeKey, "[2001:db8::1]:3"}},
+		},
 		API: API{
 			ListenAddress: "0.0.0.0:5", TLSCertificateFile: `C:\"x".pem`, TLSKeyFile: "k\ney", FaucetKeyFile: "é.key",
 			FaucetAmount: 6, FaucetGrantsPerHour: 7, MaxConnections: 8, RequestsPerSecond: 9,
@@ -62,25 +70,29 @@ func TestWindowsFileKeepsTheDefaultsOfMissingKeys(t *testing.T) {
 }
 
 var invalidFiles = map[string]string{
-	"[storage]\ndisc_cap = \"1GiB\"":              `line 2: unknown key "storage.disc_cap"`,
-	"[API]\nMAX_CONNECTIONS=5\nmax_connections=7": "api.max_connections: the key is set twice",
-	"archive = true":                              `unknown key "archive"`,
-	"[p2p]\nx = 1":                                `unknown key "p2p`,
-	"[storage]\ndisk_cap = \"lots\"":              "disk_cap",
-	"[storage]\ndisk_cap = 20":                    "disk_cap",
-	"[storage]\ndisk_cap = \"1MiB\"":              "storage.disk_cap: value is 1MiB",
-	"[storage]\ndisk_cap = \"99999999999TiB\"":    "disk_cap",
-	"[storage]\narchive = \"yes\"":                "archive",
-	"[consensus]\nthreshold_percent = 67":         "consensus.threshold_percent: value is 67",
-	"[consensus]\nmin_round = 25":                 "min_round",
-	"[consensus]\nmin_round = \"-1s\"":            "min_round",
-	"[api]\nlisten_address = \"7101\"":            "api.listen_address",
-	"[api]\ntls_key_file = \"key.pem\"":           "api.tls_certificate_file",
-	"[peers]\nadvertised_address = \":7100\"":     "peers.advertised_address",
-	"[peers.addresses]\na = \"0.0.0.0:1\"":        `peers.addresses."a"`,
-	"[log]\nlevel = \"loud\"":                     "log.level",
-	"[log]\nlevel = info":                         "line 2",
-	"[log]\nlevel = 'info'\nlevel = 'warn'":       "level",
+	"peers.serve_observers = true":                                   "peers.listen_address",
+	`peers.upstreams = ["host:7100"]`:                                "PUBLIC_KEY@HOST:PORT",
+	`peers.upstreams = ["` + nodeKey.String() + `@host"]`:            "peers.upstreams",
+	`peers.reserved_observers = ["` + strings.Repeat("0", 64) + `"]`: "peers.reserved_observers",
+	"[storage]\ndisc_cap = \"1GiB\"":                                 `line 2: unknown key "storage.disc_cap"`,
+	"[API]\nMAX_CONNECTIONS=5\nmax_connections=7":                    "api.max_connections: the key is set twice",
+	"archive = true":                           `unknown key "archive"`,
+	"[p2p]\nx = 1":                             `unknown key "p2p`,
+	"[storage]\ndisk_cap = \"lots\"":           "disk_cap",
+	"[storage]\ndisk_cap = 20":                 "disk_cap",
+	"[storage]\ndisk_cap = \"1MiB\"":           "storage.disk_cap: value is 1MiB",
+	"[storage]\ndisk_cap = \"99999999999TiB\"": "disk_cap",
+	"[storage]\narchive = \"yes\"":             "archive",
+	"[consensus]\nthreshold_percent = 67":      "consensus.threshold_percent: value is 67",
+	"[consensus]\nmin_round = 25":              "min_round",
+	"[consensus]\nmin_round = \"-1s\"":         "min_round",
+	"[api]\nlisten_address = \"7101\"":         "api.listen_address",
+	"[api]\ntls_key_file = \"key.pem\"":        "api.tls_certificate_file",
+	"[peers]\nadvertised_address = \":7100\"":  "peers.advertised_address",
+	"[peers.addresses]\na = \"0.0.0.0:1\"":     `peers.addresses."a"`,
+	"[log]\nlevel = \"loud\"":                  "log.level",
+	"[log]\nlevel = info":                      "line 2",
+	"[log]\nlevel = 'info'\nlevel = 'warn'":    "level",
 }
 
 func TestErrorsNameTheKey(t *testing.T) {

@@ -30,6 +30,7 @@ func (c *Config) Validate() error {
 		checkKey("peers.advertised_address", genesis.ValidateAddress(c.Peers.AdvertisedAddress))
 	}
 	checkKey("peers.max_observers", validateRange(c.Peers.MaxObservers, 0, maxObservers))
+	c.Peers.validateObserverLinks(checkKey)
 	checkKey("peers.uplink_mbit_per_second", validateRange(c.Peers.UplinkMbit, 1, 1_000_000))
 	for _, name := range slices.Sorted(maps.Keys(c.Peers.Addresses)) {
 		checkKey("peers.addresses."+strconv.Quote(name), genesis.ValidateAddress(c.Peers.Addresses[name]))

@@ -52,7 +52,9 @@ type ClientConfig struct {
 	Seed      uint64
 	// Follow keeps the client active for ever, as an observer needs.
 	Follow bool
-	Logger *slog.Logger
+	// HasUpstreams is that of replica.Config.
+	HasUpstreams bool
+	Logger       *slog.Logger
 	// FindHeldBlock, if set, returns the ancestor at height of a certified block with its payload, or nil.
 	FindHeldBlock func(certified *chain.Block, height chain.Height) (*chain.Block, []byte)
 	// GetReportedHeight, if set, returns the highest block that the node may have reported as final.

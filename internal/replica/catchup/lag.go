@@ -169,6 +169,7 @@ func (c *Client) recordClaim(peer transport.PeerID, received *response) {
 // updateIsCurrent requires a certificate at or above the claims of over two-thirds of the responsive weight. A
 // follower has few peers, which may all have old disks or be cut off. So their heights must also rise, unless
 // more than a third of the total weight agrees, which includes a signer of every certificate.
+// One upstream in service suffices, because it has made such a check, and the operator relies on it for that.
 func (c *Client) updateIsCurrent() {
 	if c.isCurrent {
 		return
@@ -184,6 +185,7 @@ func (c *Client) updateIsCurrent() {
 	var connectedWeight, agreeingWeight, advancingWeight, totalAgreeingWeight chain.Weight
 	// undecidedWeight is that of the starting peers that do not know their read barrier yet.
 	var undecidedWeight chain.Weight
+	hasAgreeingPeer := false
 	for index, weight := range validators.Weights {
 		peer, state := transport.PeerID(index), &c.peers[index]
 		agrees := state.claim != nil && state.claim.height <= certifiedHeight
@@ -199,7 +201,7 @@ func (c *Client) updateIsCurrent() {
 		if c.isSilent(peer) {
 			continue
 		}
-		connectedWeight += weight
+		connectedWeight, hasAgreeingPeer = connectedWeight+weight, hasAgreeingPeer || agrees && !c.IsPeerOutOfService(peer)
 		if agrees {
 			agreeingWeight += weight
 		}
@@ -213,8 +215,11 @@ func (c *Client) updateIsCurrent() {
 	if validators.ExceedsOneThird(totalAgreeingWeight) {
 		connectedWeight -= undecidedWeight
 	}
-	c.isCurrent = c.IsCaughtUp() && c.getTargetHeight() <= c.getHeight() && 3*agreeingWeight > 2*connectedWeight &&
-		(2*advancingWeight > connectedWeight || validators.ExceedsOneThird(totalAgreeingWeight))
+	isConfirmed := 3*agreeingWeight > 2*connectedWeight && (2*advancingWeight > connectedWeight || validators.ExceedsOneThird(totalAgreeingWeight))
+	if c.config.HasUpstreams {
+		isConfirmed = hasAgreeingPeer
+	}
+	c.isCurrent = c.IsCaughtUp() && c.getTargetHeight() <= c.getHeight() && isConfirmed
 	if c.isCurrent {
 		c.restoreCount = 0
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/requester"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
@@ -57,10 +58,18 @@ type requestState struct {
 	refusalCount int
 }
 
+// SelectPeerWeights returns the weight of each peer that a node can request data from. Upstreams are equal.
+func SelectPeerWeights(validators *chain.ValidatorSet, hasUpstreams bool) []chain.Weight {
+	if hasUpstreams {
+		return slices.Repeat([]chain.Weight{1}, validators.Len())
+	}
+	return validators.Weights
+}
+
 func (c *Client) initializeRequests() {
 	c.random = rand.New(rand.NewPCG(c.config.Seed, 0))
 	config := requester.Config{
-		Weights: c.config.Network.Validators.Weights, IsUsable: c.isConnected,
+		Weights: SelectPeerWeights(c.config.Network.Validators, c.config.HasUpstreams), IsUsable: c.isConnected,
 		Random:      c.random,
 		MaxInFlight: 64, MaxInFlightPerPeer: 3, MinTimeout: time.Second, MaxTimeout: 8 * time.Second,
 		MaxBackoff: maxBackoff,

@@ -23,11 +23,10 @@ const (
 type Collector struct {
 	config Config
 	random *rand.Rand
-	// waitingPeers have sent waitingNonces, oldest first, for a collection that starts at startAt or later.
-	waitingPeers  []transport.PeerID
-	waitingNonces []nonce
-	startAt       time.Duration
-	collections   []*collection
+	// waiting is for a collection that starts at startAt or later.
+	waiting     nonceQueue
+	startAt     time.Duration
+	collections []*collection
 	// queryAllowedAt is indexed by validator. It allows one query per interval, and a burst of two.
 	queryAllowedAt []time.Duration
 	// handleOwnResponse takes the responses for the nonces of config.Self.
@@ -56,7 +55,7 @@ func newCollector(config Config, handleOwnResponse func(*message)) *Collector {
 func (c *Collector) handleMessage(now time.Duration, peer transport.PeerID, received *message) error {
 	switch {
 	case received.kind == KindRequest:
-		c.queueNonce(peer, received.nonces[0])
+		c.waiting.addNonce(peer, received.nonces[0])
 	case int(peer) >= len(c.queryAllowedAt):
 	case received.kind == KindQuery:
 		c.handleQuery(now, peer, received.digest)
@@ -64,15 +63,6 @@ func (c *Collector) handleMessage(now time.Duration, peer transport.PeerID, rece
 		return c.handleStatement(peer, received)
 	}
 	return nil
-}
-
-// queueNonce keeps the latest nonce of each peer.
-func (c *Collector) queueNonce(peer transport.PeerID, received nonce) {
-	if index := slices.Index(c.waitingPeers, peer); index >= 0 {
-		c.waitingNonces[index] = received
-	} else {
-		c.waitingPeers, c.waitingNonces = append(c.waitingPeers, peer), append(c.waitingNonces, received)
-	}
 }
 
 func (c *Collector) handleQuery(now time.Duration, peer transport.PeerID, digest chain.Hash) {
@@ -113,11 +103,11 @@ func (c *Collector) handleStatement(peer transport.PeerID, received *message) er
 
 // advanceCollections sends the due queries and responses, and returns the time at which it must be called again.
 func (c *Collector) advanceCollections(now time.Duration) time.Duration {
-	if len(c.waitingPeers) != 0 && now >= c.startAt {
+	if !c.waiting.isEmpty() && now >= c.startAt {
 		c.startCollection(now)
 	}
 	deadline := noDeadline
-	if len(c.waitingPeers) != 0 {
+	if !c.waiting.isEmpty() {
 		deadline = c.startAt
 	}
 	c.collections = slices.DeleteFunc(c.collections, func(open *collection) bool {
@@ -134,12 +124,10 @@ func (c *Collector) advanceCollections(now time.Duration) time.Duration {
 }
 
 func (c *Collector) startCollection(now time.Duration) {
-	count := min(len(c.waitingPeers), maxNonceCount)
 	started := &collection{
-		peers: slices.Clone(c.waitingPeers[:count]), nonces: slices.Clone(c.waitingNonces[:count]), expiresAt: now + collectionLifetime,
-		isAwaited: map[transport.PeerID]bool{}, respondAt: now + firstResponseDelay, responseDelay: firstResponseDelay,
+		expiresAt: now + collectionLifetime, isAwaited: map[transport.PeerID]bool{}, respondAt: now + firstResponseDelay, responseDelay: firstResponseDelay,
 	}
-	c.waitingPeers, c.waitingNonces = slices.Delete(c.waitingPeers, 0, count), slices.Delete(c.waitingNonces, 0, count)
+	started.peers, started.nonces = c.waiting.takeNonces(maxNonceCount)
 	started.digest = computeDigest(started.nonces)
 	started.unsentStatements = c.signStatement(started.digest)
 	c.collections, c.startAt = append(c.collections, started), now+c.config.getInterval()

@@ -84,7 +84,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		{kind: KindRequest, nonces: make([]nonce, 1)},
 		{kind: KindQuery},
 		{kind: KindStatement, statements: make([]statement, 1)},
-		{kind: KindResponse, nonces: make([]nonce, 2), statements: make([]statement, 3)},
+		{kind: KindResponse, nonces: make([]nonce, 2), relayedNonces: [][]nonce{make([]nonce, 3)}, statements: make([]statement, 3)},
 	} {
 		f.Add(seed.encodeMessage())
 	}

@@ -4,7 +4,7 @@
 //
 // A ReadIndex orders a read after all final transfers, without a clock:
 //
-//  1. It gives a nonce to a Collector, its own or that of a peer.
+//  1. It gives a nonce to a Collector, its own or that of a peer, directly or through relays.
 //  2. The Collector sends the digest of its waiting nonces to all validators.
 //  3. Each signs the digest, its era, and a height above which it has voted for no transfer.
 //  4. The read may proceed once the node has the heights of a quorum from one era.
@@ -33,7 +33,7 @@ const (
 	KindQuery
 	// KindStatement is followed by that digest and one statement.
 	KindStatement
-	// KindResponse is followed by the list of nonces and a list of statements.
+	// KindResponse is followed by the list of nonces, the lists that relays have added, and a list of statements.
 	KindResponse
 )
 
@@ -115,10 +115,12 @@ func computeDigest(nonces []nonce) chain.Hash {
 
 // message leaves empty the fields that its kind lacks.
 type message struct {
-	kind       byte
-	digest     chain.Hash
-	nonces     []nonce
-	statements []statement
+	kind   byte
+	digest chain.Hash
+	nonces []nonce
+	// relayedNonces has the list of each relay that the response has passed, in that order.
+	relayedNonces [][]nonce
+	statements    []statement
 }
 
 func (m *message) encodeMessage() []byte {
@@ -129,7 +131,11 @@ func (m *message) encodeMessage() []byte {
 	case KindQuery, KindStatement:
 		buffer = append(buffer, m.digest[:]...)
 	case KindResponse:
-		buffer = codec.AppendCount(appendNonces(buffer, m.nonces), len(m.statements))
+		buffer = codec.AppendCount(appendNonces(buffer, m.nonces), len(m.relayedNonces))
+		for _, nonces := range m.relayedNonces {
+			buffer = appendNonces(buffer, nonces)
+		}
+		buffer = codec.AppendCount(buffer, len(m.statements))
 	}
 	for index := range m.statements {
 		buffer = append(m.statements[index].appendFields(buffer), m.statements[index].signature[:]...)
@@ -140,22 +146,26 @@ func (m *message) encodeMessage() []byte {
 func decodeMessage(validators *chain.ValidatorSet, encoded []byte) (*message, error) {
 	reader := codec.NewReader(encoded)
 	decoded := &message{kind: reader.ReadUint8()}
-	readNonces := func(count int) {
-		decoded.nonces = make([]nonce, count)
-		for index := range decoded.nonces {
-			reader.ReadInto(decoded.nonces[index][:])
+	readNonces := func(count int) []nonce {
+		nonces := make([]nonce, count)
+		for index := range nonces {
+			reader.ReadInto(nonces[index][:])
 		}
+		return nonces
 	}
 	switch decoded.kind {
 	case KindRequest:
-		readNonces(1)
+		decoded.nonces = readNonces(1)
 	case KindQuery:
 		decoded.digest = chain.ReadHash(reader)
 	case KindStatement:
 		decoded.digest = chain.ReadHash(reader)
 		decoded.statements = []statement{readStatement(reader, validators)}
 	case KindResponse:
-		readNonces(reader.ReadCount(maxNonceCount, len(nonce{})))
+		decoded.nonces = readNonces(reader.ReadCount(maxNonceCount, len(nonce{})))
+		for range reader.ReadCount(maxRelayDepth, 1) {
+			decoded.relayedNonces = append(decoded.relayedNonces, readNonces(reader.ReadCount(maxNonceCount, len(nonce{}))))
+		}
 		for range reader.ReadCount(validators.Len(), statementSize) {
 			decoded.statements = append(decoded.statements, readStatement(reader, validators))
 		}

@@ -44,6 +44,8 @@ type ReadIndex struct {
 	config Config
 	// collector is nil in an observer.
 	collector *Collector
+	// relay is used only in an observer.
+	relay relay
 	// requests are neither confirmed nor expired, oldest first.
 	requests     []*sentRequest
 	requestCount uint64
@@ -87,7 +89,7 @@ type Step struct {
 // NewReadIndex returns the ReadIndex of config.Self.
 func NewReadIndex(config Config) *ReadIndex {
 	count := config.Network.Validators.Len()
-	r := &ReadIndex{config: config, peerOrder: rand.New(rand.NewPCG(config.Seed, 2)).Perm(count)}
+	r := &ReadIndex{config: config, relay: relay{transport: config.Transport}, peerOrder: rand.New(rand.NewPCG(config.Seed, 2)).Perm(count)}
 	if int(config.Self) < count {
 		r.collector = newCollector(config, func(response *message) { r.handleResponse(config.Self, response) })
 	}
@@ -104,9 +106,11 @@ func (r *ReadIndex) HandleMessage(now time.Duration, peer transport.PeerID, enco
 	case err != nil:
 		return err
 	case received.kind == KindResponse:
-		r.handleResponse(peer, received)
+		r.handleResponse(peer, r.relay.unwrapResponse(peer, received))
 	case r.collector != nil:
 		return r.collector.handleMessage(now, peer, received)
+	case received.kind == KindRequest && int(peer) >= r.config.Network.Validators.Len():
+		r.relay.waiting.addNonce(peer, received.nonces[0])
 	}
 	return nil
 }
@@ -114,7 +118,7 @@ func (r *ReadIndex) HandleMessage(now time.Duration, peer transport.PeerID, enco
 // handleResponse adds the new valid statements of received to their request.
 func (r *ReadIndex) handleResponse(peer transport.PeerID, received *message) {
 	index := slices.IndexFunc(r.requests, func(sent *sentRequest) bool {
-		return sent.peer == peer && slices.Contains(received.nonces, sent.nonce)
+		return sent.peer == peer && received.coversNonce(sent.nonce)
 	})
 	if index < 0 {
 		return
@@ -156,7 +160,7 @@ func (r *ReadIndex) filterValidStatements(statements []statement, digest chain.H
 // Advance sends the due messages and confirms reads. It returns the time at which it must be called again.
 func (r *ReadIndex) Advance(step Step) time.Duration {
 	deadline, pendingSequence := noDeadline, r.config.Reads.GetPendingRead()
-	if pendingSequence == 0 && !step.NeedsRenewal {
+	if pendingSequence == 0 && !step.NeedsRenewal && r.relay.waiting.isEmpty() {
 		r.requests = nil
 	} else {
 		deadline = r.sendDueRequest(step, pendingSequence)
@@ -181,7 +185,7 @@ func (r *ReadIndex) Advance(step Step) time.Duration {
 // sendDueRequest returns the time of the next request.
 func (r *ReadIndex) sendDueRequest(step Step, pendingSequence uint64) time.Duration {
 	now, dueAt := step.Now, r.requestAt
-	if pendingSequence == r.requestedSequence {
+	if pendingSequence == r.requestedSequence && r.relay.waiting.isEmpty() {
 		dueAt = r.retryAt
 	}
 	if now < dueAt {
@@ -191,11 +195,11 @@ func (r *ReadIndex) sendDueRequest(step Step, pendingSequence uint64) time.Durat
 	r.replaceOverduePeer(now)
 	interval := r.config.getInterval()
 	if r.shouldUseOwnCollector(now) {
-		r.collector.queueNonce(r.config.Self, r.addRequest(step, r.config.Self, pendingSequence))
+		r.collector.waiting.addNonce(r.config.Self, r.addRequest(step, r.config.Self, pendingSequence))
 	} else {
 		interval = min(interval, readRetryInterval)
 		if peer, found := r.takeNextPeer(); found {
-			request := message{kind: KindRequest, nonces: []nonce{r.addRequest(step, peer, pendingSequence)}}
+			request := message{kind: KindRequest, nonces: []nonce{r.relay.wrapNonce(now, peer, r.addRequest(step, peer, pendingSequence))}}
 			r.config.Transport.Send(peer, transport.LaneLive, request.encodeMessage())
 		}
 	}

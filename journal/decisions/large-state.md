@@ -1,0 +1,37 @@
+# A state that exceeds the memory
+
+## Problem
+
+The p99 doubled at 10 million accounts, without a known cause, and 100 million had never run in a network. The testbed could not create such a state,
+and recorded no page faults. Unless stated, figures are single runs on one core of a busy Intel Xeon (Emerald Rapids) VM whose memory holds the whole state.
+
+## The testbed
+
+It derived a key for every account, and the runner on every host kept every address: 320 MB at 10 million accounts, beside five validators that map 609 MiB
+and hold 135 MiB each on a machine of 4 GiB. Now only the 2^20 busiest senders and those that do send have a key, and other addresses are hashes. The
+traffic is unchanged. Limiting the senders to a million would have been simpler, but makes the state easier to cache.
+
+## Changes
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| A snapshot hashes only changed leaves | CPU s per snapshot, 100 million accounts, 410,000 transfers per interval | 1.18 | 0.74 |
+| The address set is saved | addresses that the first snapshot after a start reads and hashes, if any account was created | all: 15 s at 100 million | at most 65,536 |
+| A radix sort for the index, and accounts in batches | CPU s to store the genesis of 100 million accounts | 48 | 24 |
+
+Without the saved set, a restarted node would have waited for its first snapshot root: the work exceeds half an interval.
+
+A leaf has 64 records, and a quarter of them change in such an interval, so that is the format's limit. The cost is now 1.8 µs per changed leaf, of which the
+library's single-leaf kernel takes half. A kernel for 16 scattered leaves would save 0.3 s per interval, or 1% of a core, and was not built. A chunk in which a
+third of the leaves change is hashed whole, as before, which is every chunk at 10 million accounts under load.
+
+My first version scanned the whole overlay for changed leaves. That took the slowest block at 1 million accounts from 6 to 10 ms, at the same height on every
+node. Counting a chunk's changes first restored it.
+
+## Reads from the disk
+
+The ledger requested pages with `MADV_WILLNEED` while batches of loads were slow. Reading that code showed three faults. A preemption looks like a slow batch,
+and five validators on a core preempt each other all the time. The requests count toward the batch's time, so they can keep themselves on. And each flush reset the estimate.
+
+Now one read in 256 asks `mincore`. After a miss, a block's addresses and records are all requested when its payload is decoded, so the records
+arrive during the vote. A table of the last 32,768 requested pages spares busy accounts the system call.
