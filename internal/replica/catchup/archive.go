@@ -15,13 +15,16 @@ const archiveBatchBytes = 8 << 20
 // RecordPage holds canonical encodings of consecutive blocks with their outcomes, in descending order.
 type RecordPage struct {
 	Records [][]byte
-	// Certificate is for one of the blocks, or empty.
+	// Certificate is for one of the blocks, or empty. Without blocks it is one of the highest below them that the node holds.
 	Certificate []byte
 }
 
 // ReadRecordPage returns up to count certified blocks from height last downward. It adds none once it has maxBytes.
 func ReadRecordPage(store *blockstore.Store, last chain.Height, count uint64, maxBytes int) (page RecordPage) {
-	if last > getCertifiedHeight(store) {
+	if certifiedHeight := getCertifiedHeight(store); last > certifiedHeight || !store.HasBlock(last) {
+		if certificate := findTopCertificate(store, min(last, certifiedHeight)); certificate != nil {
+			page.Certificate = certificate.Append(nil)
+		}
 		return page
 	}
 	built := newResponder(store, nil).buildResponse(request{query: queryBackfill, height: last, argument: count}, maxBytes)
@@ -34,26 +37,41 @@ func ReadRecordPage(store *blockstore.Store, last chain.Height, count uint64, ma
 	return page
 }
 
+// findTopCertificate returns a certificate near the end of the highest range of stored blocks up to last, or nil.
+func findTopCertificate(store *blockstore.Store, last chain.Height) *chain.Certificate {
+	held := store.ListRanges().Clip(1, last)
+	if len(held) == 0 {
+		return nil
+	}
+	top := held[len(held)-1]
+	for distance := chain.Height(0); distance <= min(top.Last-top.First, maxAnchorDistance); distance = 2*distance + 1 {
+		if certificate, err := store.FindCertificate(top.Last-distance, 1); err == nil && certificate.Commit.Height <= top.Last {
+			return certificate
+		}
+	}
+	return nil
+}
+
 // RecordSource returns the result of ReadRecordPage on another node, which is not trusted.
 type RecordSource func(last chain.Height, count uint64) (RecordPage, error)
 
-// FillGap stores the blocks of gap that source has, from the top down, and returns their number.
+// FillGap stores the blocks of gap that source has, from the highest down, and returns their number.
 func FillGap(config BackfillConfig, gap chain.HeightRange, source RecordSource) (storedCount int, err error) {
-	for gap.First <= gap.Last {
+	for lacksTop := false; gap.First <= gap.Last; {
 		batch := backfillBatch{BackfillConfig: config}
-		if needsAnchor(config.Store, gap) {
-			if batch.anchor, err = findAnchor(config, gap, source); err != nil {
+		if lacksTop || needsAnchor(config.Store, gap) {
+			if batch.anchor, err = findAnchor(config, gap, source); err != nil || batch.anchor == nil {
 				return storedCount, err
 			}
-			// The blocks above the anchor become a short gap of their own.
+			// The blocks above the anchor become a gap of their own.
 			gap.Last = batch.anchor.Commit.Height
 		}
 		fetchErr := batch.fetchPages(gap, source)
 		if err := batch.storeBlocks(); err != nil {
 			return storedCount, err
 		}
-		storedCount += len(batch.records)
-		if fetchErr != nil || len(batch.records) == 0 {
+		storedCount, lacksTop = storedCount+len(batch.records), len(batch.records) == 0
+		if fetchErr != nil || lacksTop && batch.anchor != nil {
 			return storedCount, fetchErr
 		}
 		gap.Last -= chain.Height(len(batch.records))
@@ -61,24 +79,28 @@ func FillGap(config BackfillConfig, gap chain.HeightRange, source RecordSource) 
 	return storedCount, nil
 }
 
-// findAnchor returns the verified certificate of one of the top maxUnanchoredGap blocks of gap, which has more.
+// findAnchor returns the verified certificate of one of the top maxUnanchoredGap blocks of gap. If source lacks
+// those, it returns that of the highest block of gap that source holds, or nil.
 func findAnchor(config BackfillConfig, gap chain.HeightRange, source RecordSource) (*chain.Certificate, error) {
-	searched := chain.HeightRange{First: gap.Last - maxUnanchoredGap + 1, Last: gap.Last}
+	searched := chain.HeightRange{First: gap.Last - min(gap.Last-gap.First, maxUnanchoredGap-1), Last: gap.Last}
 	for searched.First <= searched.Last {
 		key := buildBackfillRequest(searched)
 		page, err := source(key.height, key.argument)
 		if err != nil {
 			return nil, err
-		} else if len(page.Records) == 0 {
-			break
 		}
 		received, err := decodeRecordPage(config.Network, key, page)
 		if err != nil {
 			return nil, err
 		}
+		if len(page.Records) == 0 {
+			searched.First = gap.First
+		}
 		if anchor := received.certificate; anchor != nil && (chain.HeightRanges{searched}).Contains(anchor.Commit.Height) {
 			err := config.Network.VerifyCertificate(anchor, config.Verifier)
 			return anchor, err
+		} else if len(page.Records) == 0 {
+			return nil, nil
 		}
 		searched.Last -= min(searched.Last, chain.Height(len(page.Records)))
 	}

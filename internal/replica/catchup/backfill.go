@@ -21,7 +21,7 @@ const (
 	maxUnanchoredGap    = 4096
 	maxUncertifiedCount = 1536
 	// maxAnchorDistance limits the blocks between a requested height and its anchor.
-	maxAnchorDistance = 2048
+	maxAnchorDistance = blockstore.ArchiveMargin
 )
 
 type backfillState struct {
@@ -40,13 +40,13 @@ func buildBackfillRequest(gap chain.HeightRange) request {
 	return request{query: queryBackfill, height: gap.Last, argument: uint64(gap.Last - gap.First + 1)}
 }
 
-// listBackfillGaps returns every gap of an archive. Another node fetches only what the proofs of its blocks need.
+// listBackfillGaps returns every gap in the range of an archive. Another node fetches only what the proofs of its blocks need.
 func (c *Client) listBackfillGaps() chain.HeightRanges {
 	store := c.config.Store
-	gaps := store.ListGaps()
 	if store.IsArchive() {
-		return gaps
+		return store.ListArchiveGaps()
 	}
+	gaps := store.ListGaps()
 	if len(gaps) != 0 && gaps[0].First == 1 {
 		gaps = gaps[1:]
 	}
@@ -87,8 +87,11 @@ func (c *Client) requestBackfill() {
 	}
 }
 
-// needsAnchor reports whether more blocks from the top of gap could end up without a proof.
+// needsAnchor reports whether more blocks from the top of gap could end up without a proof, or no stored block proves them.
 func needsAnchor(store *blockstore.Store, gap chain.HeightRange) bool {
+	if store.ListGaps().Contains(gap.Last + 1) {
+		return true
+	}
 	if gap.Last-gap.First < maxUnanchoredGap {
 		return false
 	}

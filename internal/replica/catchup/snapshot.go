@@ -49,7 +49,7 @@ func (c *Client) needsSnapshot() bool {
 	if snapshotHeight <= height {
 		return false
 	}
-	if c.config.Store.IsArchive() {
+	if c.config.Store.OverlapsArchive(chain.HeightRange{First: height + 1, Last: snapshotHeight}) {
 		return c.blockFailureCount >= maxArchiveBlockFailures
 	}
 	isFar := snapshotHeight-height > snapshotDistance*c.config.Network.Parameters.SnapshotInterval<<min(c.restoreCount, maxRetryShift)

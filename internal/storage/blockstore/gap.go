@@ -153,9 +153,9 @@ func (s *Store) writeGapSegment(records []*Record, certificates []*chain.Certifi
 // logGaps warns of the blocks that an archive lacks, and of those that another node lacks between two segments.
 func (s *Store) logGaps() {
 	gaps := s.ListGaps()
-	if s.config.Archive && len(gaps) != 0 {
-		s.logWarning("the archive lacks blocks and requests them from its peers", "heights", gaps.String())
-	} else if stored := s.ListRanges(); len(stored) > 1 {
+	if missing := s.ListMissingHeights(); len(missing) != 0 {
+		s.logWarning("the archive lacks blocks and requests them from its peers", "heights", missing.String())
+	} else if stored := s.ListRanges(); len(stored) > 1 && !s.config.Archive {
 		s.logWarning("blocks are missing between two block files, because of a snapshot restore or a lost file",
 			"heights", gaps.Clip(stored[0].First, stored[len(stored)-1].Last).String())
 	}

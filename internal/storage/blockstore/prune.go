@@ -43,7 +43,9 @@ func (s *Store) pruneSegments() error {
 // pruneThrough is pruneSegments for the segments that end at or below limit.
 // It also counts indexBytes, which it expects to shrink in proportion to the segments.
 func (s *Store) pruneThrough(limit chain.Height, indexBytes int64) (isUnderCap bool, err error) {
-	if s.config.Archive || s.config.DiskCap <= 0 {
+	if s.config.Archive {
+		return true, s.pruneOutsideArchive(limit)
+	} else if s.config.DiskCap <= 0 {
 		return true, nil
 	}
 	usage := s.config.State.GetDiskUsage() + 2*s.segmentBytes

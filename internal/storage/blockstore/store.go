@@ -83,8 +83,10 @@ type Config struct {
 	State     State
 	// DiskCap limits the store, the executor's files and ReservedBytes together. 0 means no limit.
 	DiskCap int64
-	// Archive keeps every block, whatever DiskCap is.
+	// Archive keeps the blocks of ArchiveHeights, and of the others only those that every node needs, whatever DiskCap is.
 	Archive bool
+	// ArchiveHeights has no end if its Last is 0.
+	ArchiveHeights chain.HeightRange
 	// Verifier checks the certificates in a damaged segment without a marker. If it is nil, those after the damage are lost.
 	Verifier chain.Verifier
 	// Logger, Observer and ReservedBytes may be nil.
@@ -175,9 +177,6 @@ func (s *Store) checkCanceled() error {
 
 // GetNetwork returns the latest epoch. No stored block is of a later one.
 func (s *Store) GetNetwork() *chain.Network { return s.config.Network.GetLatest() }
-
-// IsArchive reports whether the store keeps every block.
-func (s *Store) IsArchive() bool { return s.config.Archive }
 
 // Append stores the record that follows the last commit. It is durable after Sync. An error is fatal.
 func (s *Store) Append(record *Record) error {

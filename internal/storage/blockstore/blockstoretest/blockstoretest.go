@@ -63,14 +63,15 @@ func (c *Chain) BuildCheckpoint(height chain.Height) *chain.Checkpoint {
 	return &chain.Checkpoint{Block: c.Records[height].Block, Certificate: c.BuildCertificate(height)}
 }
 
-// Node is a block store with its executor. Set the fields up to Archive, then call Open.
+// Node is a block store with its executor. Set the fields up to ArchiveHeights, then call Open.
 type Node struct {
 	Chain   *Chain
 	FS      *memfs.FS
 	DiskCap int64
 	// FaultyHeight, unless it is 0, is a block that gets wrong outcomes, as it does from a damaged ledger.
-	FaultyHeight chain.Height
-	Archive      bool
+	FaultyHeight   chain.Height
+	Archive        bool
+	ArchiveHeights chain.HeightRange
 
 	App   *testkit.Application
 	Store *blockstore.Store
@@ -98,6 +99,7 @@ func (n *Node) Open() (err error) {
 	}
 	n.Store, err = executor.OpenStore(n.GetExecutor(), blockstore.Config{
 		FS: n.FS, Directory: Directory, Network: n.Chain.Network, Verifier: testkit.Verifier{}, DiskCap: n.DiskCap, Archive: n.Archive,
+		ArchiveHeights: n.ArchiveHeights,
 	})
 	if err == nil {
 		n.App.BeforeFlush = n.Store.Sync
