@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
@@ -34,7 +36,7 @@ type addressFile struct {
 }
 
 // addressBook merges the three sources of a validator's address. In descending
-// precedence they are the configuration, its advertisement and the genesis.
+// precedence they are the configuration, its advertisement and its registration on the chain.
 type addressBook struct {
 	home             *home.Home
 	logger           *slog.Logger
@@ -50,29 +52,40 @@ func loadAddressBook(opened *home.Home, logger *slog.Logger) (*addressBook, erro
 	if err := book.readAdvertised(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("ignoring the file of advertised addresses", "path", opened.GetPath(home.AddressesFile), "error", err)
 	}
-	for _, validator := range opened.Genesis.Validators {
-		book.initialAddresses = append(book.initialAddresses, mesh.Address{
-			HostPort: cmp.Or(book.advertised[validator.Key], validator.Address), RegisteredHostPort: validator.Address,
-		})
-	}
-	settings := &opened.Config.Peers
-	if err := checkPeerNames(opened.Genesis, settings); err != nil {
+	if err := checkPeerNames(opened.Network, &opened.Config.Peers); err != nil {
 		return nil, err
 	}
-	for name := range settings.Addresses {
-		index, _ := opened.Genesis.FindValidator(name)
-		book.initialAddresses[index] = mesh.Address{HostPort: settings.Addresses[name], IsPinned: true}
-	}
-	if index, found := opened.Network.Validators.FindIndex(opened.Key.GetPublicKey()); found && settings.AdvertisedAddress != "" {
-		book.initialAddresses[index].HostPort = settings.AdvertisedAddress
+	for index := range chain.ValidatorIndex(opened.Network.Validators.Len()) {
+		book.initialAddresses = append(book.initialAddresses, book.findAddress(opened.Network, index))
 	}
 	return book, nil
 }
 
-func checkPeerNames(document *genesis.Document, settings *config.Peers) error {
+func (b *addressBook) findAddress(network *chain.Network, index chain.ValidatorIndex) mesh.Address {
+	member, settings := getMember(network, index), &b.home.Config.Peers
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	address := mesh.Address{HostPort: cmp.Or(b.advertised[member.Key], member.Address), RegisteredHostPort: member.Address}
+	for name, configured := range settings.Addresses {
+		if strings.EqualFold(name, member.Name) {
+			address = mesh.Address{HostPort: configured, IsPinned: true}
+		}
+	}
+	if member.Key == b.home.Key.GetPublicKey() {
+		address.HostPort = cmp.Or(settings.AdvertisedAddress, address.HostPort)
+	}
+	return address
+}
+
+// checkPeerNames accepts the names of all epochs, so that a removal makes no configuration invalid.
+func checkPeerNames(latest *chain.Network, settings *config.Peers) error {
 	for _, name := range slices.Sorted(maps.Keys(settings.Addresses)) {
-		if _, found := document.FindValidator(name); !found {
-			return fmt.Errorf("peers.addresses: the genesis has no validator named %q", name)
+		found := false
+		for network := latest; network != nil && !found; network = network.Previous {
+			_, found = membership.GetState(network).FindMember(name)
+		}
+		if !found {
+			return fmt.Errorf("peers.addresses: the chain has no validator named %q", name)
 		}
 	}
 	return nil
@@ -99,7 +112,7 @@ func (b *addressBook) readAdvertised() error {
 }
 
 func (b *addressBook) recordAddress(index chain.ValidatorIndex, address string) {
-	validator := b.home.Genesis.Validators[index]
+	validator := getMember(b.home.Network.GetLatest(), index)
 	b.logger.Info("validator advertised a new address", "validator", validator.Name, "address", address)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

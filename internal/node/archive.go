@@ -71,7 +71,7 @@ func (n *node) fillGapsFrom(ctx context.Context, sourceURL string) {
 	source := bulrushv1connect.NewBulrushServiceClient(archiveSourceClient, sourceURL, connect.WithCodec(convert.ResponseCodec{}),
 		connect.WithReadMaxBytes(transport.MaxMessageSize), connect.WithAcceptCompression("gzip", nil, nil))
 	config := catchup.BackfillConfig{
-		Network: n.home.Network, Verifier: sigverify.New(), Store: n.store, VerifyOutcomes: n.ledger.VerifyOutcomes,
+		Network: n.home.Network.GetLatest(), Verifier: sigverify.New(), Store: n.store, VerifyOutcomes: n.ledger.VerifyOutcomes,
 	}
 	// The timeout passes the turn to the next source. The blocks that have arrived by then are kept.
 	turnContext, cancel := context.WithTimeout(ctx, archiveSourceTimeout)

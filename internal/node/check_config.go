@@ -25,11 +25,14 @@ func CheckReferences(directory string, settings config.Config) error {
 	_, tlsErr := loadTLSConfig(unlocked)
 	var genesisErr, keyErr error
 	unlocked.Genesis, unlocked.Network, genesisErr = genesis.LoadDocument(unlocked.GetPath(genesis.FileName))
+	if genesisErr == nil {
+		genesisErr = unlocked.LoadEpochs()
+	}
 	unlocked.Key, keyErr = keys.Load(unlocked.GetPath(home.KeyFile))
 	failures := []error{faucetErr, tlsErr}
 	peerAddress := settings.Peers.ListenAddress
 	if genesisErr == nil {
-		failures = append(failures, checkPeerNames(unlocked.Genesis, &settings.Peers), checkFaucetAmount(unlocked))
+		failures = append(failures, checkPeerNames(unlocked.Network, &settings.Peers), checkFaucetAmount(unlocked))
 	}
 	if genesisErr == nil && keyErr == nil {
 		if !settings.Peers.ServesObservers {
@@ -48,7 +51,7 @@ func CheckReferences(directory string, settings config.Config) error {
 }
 
 func getPeerListenAddress(opened *home.Home, index chain.ValidatorIndex) string {
-	settings, validator := &opened.Config.Peers, &opened.Genesis.Validators[index]
+	settings, validator := &opened.Config.Peers, getMember(opened.Network, index)
 	ownAddress := cmp.Or(settings.AdvertisedAddress, settings.Addresses[validator.Name], validator.Address)
 	return cmp.Or(settings.ListenAddress, mesh.DeriveListenAddress(ownAddress))
 }

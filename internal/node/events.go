@@ -113,8 +113,10 @@ func (e *eventLog) listEvidence() []*chain.Evidence {
 
 // snapshot is a copy of the replica's status.
 type snapshot struct {
-	time       time.Time
-	status     replica.Status
+	time   time.Time
+	status replica.Status
+	// validators and the validators of listPeers are indexed as in network.
+	network    *chain.Network
 	validators []replica.ValidatorView
 	// listPeers reads the mesh at its first call.
 	listPeers func() []mesh.PeerStats
@@ -152,7 +154,13 @@ func (i *inspector) getLatest() *snapshot {
 // publishSnapshot runs on the loop.
 func (n *node) publishSnapshot() {
 	next := &snapshot{time: time.Now(), status: n.replica.GetStatus(), validators: n.replica.GetValidatorViews(n.getTime()), superseded: make(chan struct{})}
-	next.listPeers = sync.OnceValue(n.mesh.ListPeers)
+	next.network = n.replica.GetNetwork()
+	next.listPeers = sync.OnceValue(func() []mesh.PeerStats {
+		// The mesh may be in a later epoch by now.
+		return slices.DeleteFunc(n.mesh.ListPeers(), func(peer mesh.PeerStats) bool {
+			return peer.IsValidator && peer.Key != *next.network.Validators.GetKey(chain.ValidatorIndex(peer.ID))
+		})
+	})
 	n.inspector.mutex.Lock()
 	defer n.inspector.mutex.Unlock()
 	if n.inspector.latest != nil {

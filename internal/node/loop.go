@@ -84,6 +84,8 @@ func (n *node) waitForWork(ctx context.Context, timer *time.Timer) bool {
 		case reply := <-n.inspector.unitRequests:
 			reply <- n.replica.GetRecentUnits(statuspage.RoundCount)
 			continue
+		case request := <-n.changeRequests:
+			request.result <- n.replica.SubmitChange(n.getTime(), request.change)
 		case <-ctx.Done():
 		case <-n.mesh.Live.GetSignal():
 		case <-n.pendingSignal:

@@ -229,8 +229,12 @@ func (n *node) collectPeers(w *metricWriter) {
 		writeMetric(w, "peer_budget_usage_ratio", "Used fraction of the peer's burst of bytes or messages.", peer.BudgetUsage, labels...)
 		writeMetric(w, "peer_paused_seconds_total", "Time for which reading from the peer was paused.", peer.PausedTime.Seconds(), labels...)
 	}
-	for index, view := range n.getSnapshot().validators {
-		labels := []string{"validator", n.getValidatorName(chain.ValidatorIndex(index))}
+	current := n.getSnapshot()
+	for index, view := range current.validators {
+		labels := []string{"validator", getMember(current.network, chain.ValidatorIndex(index)).Name}
+		if current.network.Validators.IsVacant(chain.ValidatorIndex(index)) {
+			continue
+		}
 		writeFlag(w, "validator_active", "1 if the validator has a unit in the last few rounds.", view.IsActive, labels...)
 		writeFlag(w, "validator_faulty", "1 if the validator is banned or has equivocated.", view.IsBanned || view.IsEquivocator, labels...)
 		writeMetric(w, "validator_stored_units", "Units of the validator in the DAG.", view.StoredUnits, labels...)

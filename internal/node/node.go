@@ -110,8 +110,10 @@ type node struct {
 	statusCommit atomic.Pointer[chain.Commit]
 	// pendingSignal wakes the loop when the pool becomes non-empty or a read needs a confirmation.
 	pendingSignal chan struct{}
-	genesisJSON   []byte
-	roleListener  RoleListener
+	// changeRequests passes clients' membership changes to the loop.
+	changeRequests chan changeRequest
+	genesisJSON    []byte
+	roleListener   RoleListener
 	// peakLogBytes belongs to the goroutine that appends blocks.
 	peakLogBytes int64
 
@@ -137,7 +139,7 @@ func runUntilError(ctx context.Context, options Options) (err error) {
 	n := &node{
 		home: opened, hooks: options.Hooks, startTime: time.Now(), closers: []func() error{opened.Close},
 		logger: newLogger(logQueue, opened.Config.Log), logQueue: logQueue,
-		pendingSignal: make(chan struct{}, 1),
+		pendingSignal: make(chan struct{}, 1), changeRequests: make(chan changeRequest),
 	}
 	defer func() {
 		for _, closeComponent := range slices.Backward(n.closers) {
@@ -203,6 +205,8 @@ func (n *node) openMesh() (err error) {
 	}
 	meshConfig := mesh.Config{
 		Network: n.home.Network, Key: n.home.Key, Addresses: n.addressBook.initialAddresses, OnAddress: n.addressBook.recordAddress,
+		FindAddress:  n.addressBook.findAddress,
+		EncodeEpochs: func(earlier chain.Epoch) []byte { return replica.EncodeEpochs(n.home.Epochs, earlier) },
 		MaxObservers: n.home.Config.Peers.MaxObservers, ComputeResponseAllowance: catchup.ComputeResponseAllowance, Logger: n.logger,
 		ReservedObservers: n.home.Config.Peers.ReservedObservers,
 	}
@@ -235,7 +239,7 @@ func (n *node) closeListenerAtExit(listener net.Listener) {
 }
 
 func (n *node) openReplica(ctx context.Context) error {
-	network, settings, verifier := n.home.Network, &n.home.Config, sigverify.New(n.home.Network.Validators.Keys...)
+	network, settings, verifier := n.home.Network, &n.home.Config, newEpochVerifier(n.home.Network)
 	threshold := chain.Percent(settings.Consensus.ThresholdPercent)
 	peerTransport := n.hooks.WrapTransport.wrapComponent(n.mesh)
 	if err := n.home.SyncFiles(); err != nil {

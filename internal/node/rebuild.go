@@ -93,7 +93,7 @@ func (p *rebuildProcess) createRebuilder() error {
 	if !p.node.isValidator {
 		return errors.New("the node is an observer, which signs nothing")
 	}
-	names := make([]string, p.node.home.Network.Validators.Len())
+	names := make([]string, p.node.replica.GetNetwork().Validators.Len())
 	for index := range names {
 		names[index] = p.node.getValidatorName(chain.ValidatorIndex(index))
 	}
@@ -142,7 +142,7 @@ func (p *rebuildProcess) finishFetching(now time.Duration) error {
 }
 
 func (p *rebuildProcess) printReport() {
-	validators, output, report := p.node.home.Network.Validators, p.options.Output, p.rebuilder.GetReport()
+	validators, output, report := p.node.replica.GetNetwork().Validators, p.options.Output, p.rebuilder.GetReport()
 	fmt.Fprintf(output, "Weight %d of %d has responded with its signing state.\n",
 		validators.SumWeights(report.Intact), validators.TotalWeight)
 	printMissing := func(indexes []chain.ValidatorIndex, cause string) {

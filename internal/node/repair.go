@@ -13,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
@@ -27,10 +28,16 @@ const (
 
 // Run runs the node until ctx ends, and then returns nil after a clean shutdown. Any other result is the cause
 // of a failed start or a fatal error. A node whose ledger is damaged starts again without it, and so rebuilds it.
+// So does one whose key has joined or left the validator set, in its new role.
 func Run(ctx context.Context, options Options) error {
 	var rebuildTime time.Time
 	for {
 		err := runUntilError(ctx, options)
+		if errors.Is(err, replica.ErrRoleChanged) && options.rebuild == nil {
+			// An order to take a lease over was for the old key.
+			options.TakesOver = false
+			continue
+		}
 		if !ledger.NeedsRebuild(err) || ctx.Err() != nil || options.rebuild != nil {
 			return err
 		}

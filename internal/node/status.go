@@ -60,7 +60,8 @@ func findAbsenceCause(view *replica.ValidatorView, isReachable bool) absenceCaus
 
 // computeReachability counts, on a validator, those that respond and sign, itself included. An
 // observer connects to few validators, so it counts the signers of the latest certificate.
-func (n *node) computeReachability(views []replica.ValidatorView, peers []mesh.PeerStats) (result reachability) {
+func (n *node) computeReachability(current *snapshot, peers []mesh.PeerStats) (result reachability) {
+	views, validators := current.validators, current.network.Validators
 	isReachable := make([]bool, len(views))
 	if n.isValidator {
 		isReachable[n.validatorIndex] = true
@@ -83,8 +84,8 @@ func (n *node) computeReachability(views []replica.ValidatorView, peers []mesh.P
 	result.missingByCause = map[absenceCause][]chain.ValidatorIndex{}
 	for index := range views {
 		cause := findAbsenceCause(&views[index], isReachable[index])
-		if cause == "" {
-			result.reachableWeight += n.home.Network.Validators.Weights[index]
+		if cause == "" || validators.IsVacant(chain.ValidatorIndex(index)) {
+			result.reachableWeight += validators.Weights[index]
 			continue
 		}
 		result.missing = append(result.missing, chain.ValidatorIndex(index))
@@ -101,7 +102,7 @@ func (n *node) describeMissing(reach *reachability) (causes []string) {
 			causes = append(causes, fmt.Sprintf("%s: %s", cause, n.formatNames(indexes, maxNamedValidators)))
 		}
 	}
-	validators := n.home.Network.Validators
+	validators := n.home.Network.GetLatest().Validators
 	sumWeight := func(cause absenceCause) (weight chain.Weight) {
 		for _, index := range reach.missingByCause[cause] {
 			weight += validators.Weights[index]
@@ -122,7 +123,7 @@ func (n *node) describeMissing(reach *reachability) (causes []string) {
 func (n *node) sumBlockingWeight(peers []mesh.PeerStats) (weight chain.Weight) {
 	for _, peer := range peers {
 		if peer.IsValidator && peer.HasBlockedLocal {
-			weight += n.home.Network.Validators.Weights[peer.ID]
+			weight += n.home.Network.GetLatest().Validators.Weights[peer.ID]
 		}
 	}
 	return weight
@@ -142,10 +143,10 @@ func (n *node) GetStatus() api.NodeStatus {
 // buildStatus also returns the state for health checks and metrics. It differs
 // from status.State only in a validator that signs while its finalized height is outdated.
 func (n *node) buildStatus() (api.NodeStatus, replica.State) {
-	current, validators := n.getSnapshot(), n.home.Network.Validators
-	peers := current.listPeers()
+	current := n.getSnapshot()
+	validators, peers := current.network.Validators, current.listPeers()
 	_, _, lastFinalTime := n.events.getProgress()
-	reach := n.computeReachability(current.validators, peers)
+	reach := n.computeReachability(current, peers)
 	status := api.NodeStatus{
 		State: string(current.status.State), Version: GetVersion(), ChainID: n.home.Network.ChainID, PublicKey: n.home.Key.GetPublicKey(),
 		IsValidator: n.isValidator, ValidatorIndex: n.validatorIndex, IsArchive: n.home.Config.Storage.Archive,
@@ -248,8 +249,8 @@ func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mes
 		causes = append(causes, n.describeMissing(reach)...)
 	case state == replica.StateVoting && status.SinceLastFinal >= stallReportDelay:
 		causes = append(causes, fmt.Sprintf("no block has reached the node's threshold of %d%% for %s; the active weight can give at most %d%%, and equivocators hold %d%%",
-			status.Threshold, status.SinceLastFinal.Round(time.Second), n.home.Network.Validators.GetQuorumThreshold(current.status.ActiveWeight),
-			n.home.Network.Validators.ToPercent(current.status.FaultyWeight)))
+			status.Threshold, status.SinceLastFinal.Round(time.Second), n.home.Network.GetLatest().Validators.GetQuorumThreshold(current.status.ActiveWeight),
+			n.home.Network.GetLatest().Validators.ToPercent(current.status.FaultyWeight)))
 		causes = append(causes, n.describeMissing(reach)...)
 	}
 	if !current.status.State.IsInService() {
@@ -263,7 +264,7 @@ func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mes
 
 // describeVersions names the weight that speaks no peer protocol version of this release.
 func (n *node) describeVersions() (causes []string) {
-	validators := n.home.Network.Validators
+	validators := n.home.Network.GetLatest().Validators
 	olderWeight, newerWeight := n.mesh.WeighIncompatiblePeers()
 	if olderWeight != 0 {
 		cause := fmt.Sprintf("validators with weight %d of %d run an earlier release", olderWeight, validators.TotalWeight)
@@ -281,7 +282,7 @@ func (n *node) describeVersions() (causes []string) {
 
 // sumConnectedWeight includes the node's own weight.
 func (n *node) sumConnectedWeight() (weight chain.Weight) {
-	for index, validatorWeight := range n.home.Network.Validators.Weights {
+	for index, validatorWeight := range n.home.Network.GetLatest().Validators.Weights {
 		if n.mesh.IsConnected(transport.PeerID(index)) || (n.isValidator && index == int(n.validatorIndex)) {
 			weight += validatorWeight
 		}
@@ -290,7 +291,7 @@ func (n *node) sumConnectedWeight() (weight chain.Weight) {
 }
 
 func (n *node) getValidatorName(index chain.ValidatorIndex) string {
-	return n.home.Genesis.Validators[index].Name
+	return getMember(n.home.Network.GetLatest(), index).Name
 }
 
 func (n *node) formatNames(indexes []chain.ValidatorIndex, maxCount int) string {
@@ -346,10 +347,11 @@ func (n *node) ListPeers() []api.Peer {
 		} else if stats.IsConnected {
 			peer.Direction = "inbound"
 		}
-		if stats.IsValidator {
+		// The snapshot may be of an earlier epoch.
+		if stats.IsValidator && int(stats.ID) < len(views) {
 			view := &views[stats.ID]
-			peer.ValidatorIndex, peer.Weight = chain.ValidatorIndex(stats.ID), n.home.Network.Validators.Weights[stats.ID]
-			peer.Name = n.home.Genesis.Validators[stats.ID].Name
+			peer.ValidatorIndex, peer.Weight = chain.ValidatorIndex(stats.ID), n.home.Network.GetLatest().Validators.Weights[stats.ID]
+			peer.Name = n.getValidatorName(peer.ValidatorIndex)
 			peer.IsBanned, peer.IsEquivocator = view.IsBanned, view.IsEquivocator
 			if cause := findAbsenceCause(view, stats.IsResponsive); cause == causeAbstaining || cause == causeSilent {
 				peer.Problem = string(cause)
@@ -366,10 +368,10 @@ func (n *node) ListPeers() []api.Peer {
 // ListEvidence implements api.NodeBackend. It omits the record against the node's own key unless a checkpoint
 // bans that key, because a superseded home may be its only holder, and any validator could get the key banned with it.
 func (n *node) ListEvidence() []*chain.Evidence {
-	checkpoint := n.store.GetLatestCheckpoint()
-	omitsOwnKey := n.isValidator && (checkpoint == nil || !checkpoint.Block.NextStandings[n.validatorIndex].Banned)
+	current := n.getSnapshot()
+	omitsOwnKey := n.isValidator && !current.validators[n.validatorIndex].IsBanned
 	return slices.DeleteFunc(n.events.listEvidence(), func(evidence *chain.Evidence) bool {
-		return omitsOwnKey && evidence.GetValidator() == n.validatorIndex
+		return !evidence.AppliesIn(current.network) || (omitsOwnKey && evidence.GetValidator() == n.validatorIndex)
 	})
 }
 

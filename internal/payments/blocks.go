@@ -51,7 +51,7 @@ func (s *Service) newOrderedBlock(block *chain.Block, commit chain.Commit) *orde
 		ids:    make([]chain.Hash, 0, commit.OutcomeCount), outcomes: make([]transfer.Outcome, 0, commit.OutcomeCount),
 	}
 	if block.Rules >= chain.RulesVersion2 {
-		ordered.fee = s.config.Network.Parameters.TransferFee
+		ordered.fee = s.config.Network.GetParametersAt(block.Height).TransferFee
 	}
 	return ordered
 }

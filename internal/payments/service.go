@@ -365,7 +365,7 @@ func (s *Service) OnCertificate(certificate *chain.Certificate) {
 		if latest := next.certificates[0]; latest != nil && latest.Headers[0].Body.Era < certificate.Headers[0].Body.Era {
 			next.certificates.CloneCertificates()
 		}
-		next.certificates.AddCertificate(certificate, certificate.GetThreshold(s.config.Network.Validators))
+		next.certificates.AddCertificate(certificate, certificate.GetThreshold(s.config.Network.GetValidatorsAt(certificate.Commit.Height)))
 		next.dropOldSummits(s.store, certificate.Commit.Height)
 	})
 }

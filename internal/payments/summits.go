@@ -33,13 +33,14 @@ type heldSummit struct {
 }
 
 // getTrimmed returns a commit chain without commits.
-func (h *heldSummit) getTrimmed(validators *chain.ValidatorSet, threshold chain.Percent) api.CommitChain {
+func (h *heldSummit) getTrimmed(network *chain.Network, threshold chain.Percent) api.CommitChain {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	trimmed, found := h.trimmed[threshold]
 	if found {
 		return trimmed
 	}
+	validators := network.GetValidatorsAt(h.proof.Commit.Height)
 	trimmed.Summit = h.proof.TrimSigners(validators, threshold)
 	trimmed.EncodedSummit = trimmed.Summit.Append(make([]byte, 0, 1024+validators.Len()*(chain.MinHeaderFieldsSize+6)))
 	if h.trimmed == nil {
@@ -53,7 +54,7 @@ func (h *heldSummit) getTrimmed(validators *chain.ValidatorSet, threshold chain.
 
 // OnSummitProof implements a part of replica.Listener.
 func (s *Service) OnSummitProof(proof *chain.SummitProof) {
-	added := &heldSummit{proof: proof, threshold: proof.GetThreshold(s.config.Network.Validators)}
+	added := &heldSummit{proof: proof, threshold: proof.GetThreshold(s.config.Network.GetValidatorsAt(proof.Commit.Height))}
 	s.updateReport(func(next *report) {
 		next.summits = slices.Clone(next.summits)
 		index, found := slices.BinarySearchFunc(next.summits, added, func(a, b *heldSummit) int {
@@ -71,7 +72,7 @@ func (s *Service) OnSummitProof(proof *chain.SummitProof) {
 
 // OnEarlyProof implements a part of replica.Listener.
 func (s *Service) OnEarlyProof(proof *chain.SummitProof) {
-	added := &heldSummit{proof: proof, threshold: proof.GetThreshold(s.config.Network.Validators)}
+	added := &heldSummit{proof: proof, threshold: proof.GetThreshold(s.config.Network.GetValidatorsAt(proof.Commit.Height))}
 	s.updateReport(func(next *report) {
 		next.earlySummits = append(slices.Clone(next.earlySummits[max(0, len(next.earlySummits)+1-maxEarlySummits):]), added)
 	})
@@ -84,7 +85,7 @@ func (s *Service) findEarlySummit(current *report, height chain.Height, threshol
 	}
 	for _, held := range current.earlySummits {
 		if held.proof.Commit.Height == height && held.threshold >= threshold {
-			return new(held.getTrimmed(s.config.Network.Validators, threshold))
+			return new(held.getTrimmed(s.config.Network, threshold))
 		}
 	}
 	return nil
@@ -129,7 +130,7 @@ func (s *Service) FindSummitChain(height chain.Height, threshold chain.Percent) 
 		}
 		// A proof below the node's own threshold may be for a block that lost.
 		if last := len(commits) - 1; commits[last] == *proved {
-			commitChain := held.getTrimmed(s.config.Network.Validators, threshold)
+			commitChain := held.getTrimmed(s.config.Network, threshold)
 			commitChain.Commits = commits[:last]
 			return &commitChain
 		}
@@ -151,7 +152,7 @@ func (s *Service) findLaterSummit(current *report, height chain.Height, threshol
 		}
 		var stored [1]chain.Commit
 		if s.readCommits(proved.Height, stored[:]) == nil && stored[0] == *proved {
-			return new(held.getTrimmed(s.config.Network.Validators, threshold))
+			return new(held.getTrimmed(s.config.Network, threshold))
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -94,7 +95,12 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, failureRat
 func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	shard, err := broadcast.DecodeShard(r.config.Network, encoded)
 	if err != nil {
-		r.penalizePeer(transport.PeerID(peer), err)
+		// A datagram of another epoch can pass its sender's notice.
+		if _, era := wire.ReadEnvelope(codec.NewReader(encoded)); era == r.era {
+			r.penalizePeer(transport.PeerID(peer), err)
+		} else {
+			r.admitEra(peer, era, wire.KindShard, encoded)
+		}
 		return
 	}
 	key := shard.Key

@@ -23,6 +23,9 @@ import (
 // ErrRoleChanged ends a replica whose key has joined or left the validator set. The caller opens the node again.
 var ErrRoleChanged = errors.New("this node's key has joined or left the validator set")
 
+// GetNetwork returns the epoch that the replica runs in.
+func (r *Replica) GetNetwork() *chain.Network { return r.config.Network }
+
 func (r *Replica) hasLaterEpoch() bool {
 	return r.config.Epochs.GetNetwork().Epoch > r.config.Network.Epoch
 }
@@ -86,7 +89,7 @@ func (r *Replica) buildPeerComponents() {
 	r.eraChange.checkpointRequests, r.bans.requests, r.bans.scannedEra = r.newCheckpointRequester(), r.newBanRequester(), 0
 	r.inventories.responses, r.relayLimiter = make([]*inventory, count), newRelayLimiter(count)
 	r.links, r.linkProbes = newSparseLinkState(count), linkProbeState{}
-	r.eraChange.futureMessages, r.eraChange.servedCheckpoints = make([]futureMessages, count), make([]servedCheckpoint, count)
+	r.eraChange.servedCheckpoints = make([]servedCheckpoint, count)
 }
 
 // replaceNetwork performs step 3. A validator has taken what outlives its DAG.
@@ -103,6 +106,7 @@ func (r *Replica) replaceNetwork() {
 	r.forgetRetiredKeys()
 	r.traffic, r.peakForks = keepByKey(r.traffic, previous, network), keepByKey(r.peakForks, previous, network)
 	r.subscription.pausedUntil = keepByKey(r.subscription.pausedUntil, previous, network)
+	r.eraChange.futureMessages = keepByKey(r.eraChange.futureMessages, previous, network)
 	r.participation.notices = keepByKey(r.participation.notices, previous, network)
 	r.startup.responses = keepByKey(r.startup.responses, previous, network)
 	r.follower.signatures = keepByKey(r.follower.signatures, previous, network)

@@ -193,13 +193,13 @@ func (r *Replica) rotateEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	start := r.config.Network.GetEraStart(checkpoint)
 	r.signing.EnterEra(r.now, start)
 	r.rewriteLog()
-	if r.err != nil {
+	// Even after a failure, the core must be of the replica's validator set.
+	if r.createCore(previous); r.err != nil {
 		return
 	}
 	r.counters.Eras++
 	r.config.Logger.Info("started era", "era", getEraAfter(checkpoint), "height", checkpoint.Block.Height,
 		"rules_version", start.Rules)
-	r.createCore(previous)
 	r.announceLeases(start)
 	r.advanceSigning()
 }

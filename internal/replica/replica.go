@@ -177,6 +177,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		GetReportedHeight: r.getMaxReportedHeight,
 	})
 	r.subscription.pausedUntil, r.participation.notices = make([]time.Duration, count), make([]abstentionNotice, count)
+	r.eraChange.futureMessages = make([]futureMessages, count)
 	r.leaseRequests.forwardBudget = tokenbucket.New(maxLeaseForwardRate, maxLeaseForwardRate)
 	if err := r.openLog(); err != nil {
 		return nil, err
@@ -266,6 +267,8 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 			r.advanceSubscription()
 		}
 		r.trackProgress()
+	} else if r.jobs.running == nil {
+		r.sendResponses()
 	}
 	if r.err == nil {
 		r.deadline = min(r.deadline, r.aggregation.aggregator.SendDue(now, r.sendEncoded))

@@ -22,7 +22,7 @@ type PayloadBuilder struct {
 // most Parameters.MaxPayloadBytes. It reserves memory for expectedCount transfers.
 func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder {
 	const typicalEntrySize = 100
-	maxBytes = max(0, min(maxBytes, int(l.config.Network.Parameters.MaxPayloadBytes)))
+	maxBytes = max(0, min(maxBytes, int(l.config.Network.GetLatest().Parameters.MaxPayloadBytes)))
 	expectedCount = min(expectedCount, maxBytes/minEntrySize)
 	encoded := make([]byte, payloadHeaderSize, payloadHeaderSize+expectedCount*typicalEntrySize+MaxEntrySize)
 	l.tableLock.RLock()

@@ -40,7 +40,7 @@ func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload
 	for index := range joined.entries {
 		joined.encoded = appendEntry(joined.encoded, &joined.entries[index], &bodies)
 	}
-	if limit := int(l.config.Network.Parameters.MaxPayloadBytes); len(joined.encoded) > limit {
+	if limit := int(l.config.Network.GetLatest().Parameters.MaxPayloadBytes); len(joined.encoded) > limit {
 		return nil, fmt.Errorf("%w payload: %d bytes of joined parts exceed max_payload_bytes %d", chain.ErrInvalid, len(joined.encoded), limit)
 	}
 	return joined, nil

@@ -126,7 +126,13 @@ func (l *Ledger) DecodePayload(encoded []byte) (application.Payload, error) {
 }
 
 func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload, error) {
-	if limit := int(l.config.Network.Parameters.MaxPayloadBytes); len(encoded) > limit {
+	network := l.config.Network.GetLatest()
+	limit := int(network.Parameters.MaxPayloadBytes)
+	// A final payload may be of an epoch with a higher limit.
+	for ; !requireCheckpoint && len(encoded) > limit && network.Previous != nil; network = network.Previous {
+		limit = max(limit, int(network.Previous.Parameters.MaxPayloadBytes))
+	}
+	if len(encoded) > limit {
 		return nil, fmt.Errorf("%w payload: %d bytes exceed max_payload_bytes %d", chain.ErrInvalid, len(encoded), limit)
 	}
 	entries, err := parseEntries(encoded)

@@ -199,7 +199,7 @@ func (r *restorer) redoBlock(commit *chain.Commit, entries []Entry, outcomes []b
 	// charge is added to the sender of each ordered entry, and credit to each account that receives funds.
 	charge, credit, fee := record{counter: 1}, record{}, uint64(0)
 	if commit.IsExtended {
-		fee = r.ledger.config.Network.Parameters.TransferFee
+		fee = r.ledger.config.Network.GetParametersAt(commit.Height).TransferFee
 		credit.addEntry()
 		charge = record{balance: -fee, counter: credit.counter}
 	}

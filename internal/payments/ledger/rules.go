@@ -16,9 +16,13 @@ const Dropped = 0
 // So the work of a block is bounded, and the expired keys of any load are sealed in the end.
 const baseSealLimit = 16384
 
-// getSpendable returns the part of balance that the account at index may send.
+// getSpendable returns the part of balance that the account at index may send in the latest epoch.
 func (l *Ledger) getSpendable(address *chain.PublicKey, index AccountIndex, balance uint64) uint64 {
-	return transfer.ComputeSpendable(&l.config.Network.Parameters, address, uint64(index) < l.config.GenesisCount, balance)
+	return l.computeSpendable(&l.config.Network.GetLatest().Parameters, address, index, balance)
+}
+
+func (l *Ledger) computeSpendable(parameters *chain.Parameters, address *chain.PublicKey, index AccountIndex, balance uint64) uint64 {
+	return transfer.ComputeSpendable(parameters, address, uint64(index) < l.config.GenesisCount, balance)
 }
 
 // applyEntries replaces v.changes and v.replay by the effects of a block with entries, and returns their outcomes.
@@ -55,7 +59,7 @@ func (v *blockView) applyEntries(entries []Entry) ([]byte, error) {
 // creditFees gives the treasury the fees of the block as one history entry.
 func (v *blockView) creditFees(outcomes []byte) {
 	orderedCount := len(outcomes) - bytes.Count(outcomes, []byte{Dropped})
-	if fees := uint64(orderedCount) * v.ledger.config.Network.Parameters.TransferFee; fees != 0 {
+	if fees := uint64(orderedCount) * v.parameters.TransferFee; fees != 0 {
 		v.creditAccount(v.loadAccount(v.treasuryIndex), fees)
 	}
 }
@@ -69,7 +73,7 @@ func (v *blockView) creditAccount(position int, amount uint64) {
 
 // isOrderable reports whether the block's time, the fee and the replay set permit the entry with number.
 func (v *blockView) isOrderable(number int, entry *Entry) bool {
-	parameters := &v.ledger.config.Network.Parameters
+	parameters := v.parameters
 	isInWindow := !entry.IsExpired(v.time) && !entry.IsEarly(v.time, parameters.GetExpiryWindowSeconds())
 	isFeePayable := entry.MaxFee >= parameters.TransferFee && (parameters.TransferFee == 0 || v.treasuryIndex != NoAccount)
 	// The window implies isUnsealed while block times do not fall. Executing at most once does not rely on that.
@@ -78,7 +82,7 @@ func (v *blockView) isOrderable(number int, entry *Entry) bool {
 }
 
 func (v *blockView) getSpendable(position int, address *chain.PublicKey) uint64 {
-	return v.ledger.getSpendable(address, v.changes.indexes[position], v.changes.records[position].balance)
+	return v.ledger.computeSpendable(v.parameters, address, v.changes.indexes[position], v.changes.records[position].balance)
 }
 
 // applyEntry executes the entry with number under rules version 2. An entry with a nonce counts as expired.
@@ -87,7 +91,7 @@ func (v *blockView) applyEntry(number int, entry *Entry) transfer.Outcome {
 	if senderPosition == noPosition || sigverify.IsSmallOrder(entry.Sender) || !v.isOrderable(number, entry) {
 		return Dropped
 	}
-	spendable, fee := v.getSpendable(senderPosition, &entry.Sender), v.ledger.config.Network.Parameters.TransferFee
+	spendable, fee := v.getSpendable(senderPosition, &entry.Sender), v.parameters.TransferFee
 	// An unfunded transfer must pay for its slot in the replay set.
 	if spendable < fee || (fee == 0 && spendable < entry.Amount) {
 		return Dropped
@@ -112,7 +116,7 @@ func (v *blockView) decideOutcome(number int, entry *Entry, spendable uint64) (_
 		return transfer.InsufficientFunds, noPosition
 	case position != noPosition:
 		return transfer.Applied, position
-	case entry.Amount < v.ledger.config.Network.Parameters.MinimumBalance:
+	case entry.Amount < v.parameters.MinimumBalance:
 		return transfer.BelowMinimumBalance, noPosition
 	case v.getAccountCount() == v.ledger.limits.maxAccounts:
 		return transfer.AccountLimitReached, noPosition

@@ -110,7 +110,8 @@ func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 	// Only this goroutine changes the replay set, so it reads it without the lock.
 	result.replay.Reset(l.table.replaySet, ancestorChanges)
 	view := blockView{
-		viewMemory: &l.viewMemory, ledger: l, rules: block.Rules, time: block.Time, sealEnd: transfer.GetSealEnd(&parent),
+		viewMemory: &l.viewMemory, ledger: l, rules: block.Rules, parameters: l.config.Network.GetParametersAt(block.Height),
+		time: block.Time, sealEnd: transfer.GetSealEnd(&parent),
 		ancestors: l.speculated, changes: &result.changes, replay: &result.replay,
 	}
 	outcomes, err := view.applyPayload(payload)

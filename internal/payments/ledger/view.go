@@ -24,12 +24,13 @@ type viewMemory struct {
 // the table. It belongs to the goroutine that changes the table.
 type blockView struct {
 	*viewMemory
-	ledger    *Ledger
-	rules     chain.RulesVersion
-	ancestors []*blockResult
-	changes   *changeSet
-	replay    *replay.Change
-	time      chain.Timestamp
+	ledger     *Ledger
+	rules      chain.RulesVersion
+	parameters *chain.Parameters
+	ancestors  []*blockResult
+	changes    *changeSet
+	replay     *replay.Change
+	time       chain.Timestamp
 	// sealEnd is that of the parent.
 	sealEnd transfer.Key
 	// treasuryIndex is set from rules version 2 on. It is NoAccount if the account table was full at the activation.
@@ -66,7 +67,7 @@ func (v *blockView) loadAccounts(entries []Entry) error {
 		}
 	}
 	// The treasury takes its fees last. Listing it here spares a second sort.
-	if v.rules >= chain.RulesVersion2 && v.ledger.config.Network.Parameters.TransferFee != 0 && len(entries) > 0 {
+	if v.rules >= chain.RulesVersion2 && v.parameters.TransferFee != 0 && len(entries) > 0 {
 		v.accounts = append(v.accounts, v.treasuryIndex)
 	}
 	v.positions = resizeSlice(v.positions, len(v.accounts))

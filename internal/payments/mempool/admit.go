@@ -222,7 +222,7 @@ func (a *admission) decideExpired(index int) Verdict {
 func (a *admission) checkFields(index int) api.Reason {
 	offered, accounts := a.transfers[index], &a.accounts[index]
 	switch {
-	case offered.MaxFee < a.pool.fee:
+	case offered.MaxFee < a.pool.fee.Load():
 		return api.ReasonFeeTooLow
 	case offered.IsEarly(a.state.Time, a.pool.clock.windowSeconds):
 		return api.ReasonNotYetValid

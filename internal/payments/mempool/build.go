@@ -188,7 +188,7 @@ func (a *blockAssembly) resolveCandidates(candidates []*candidate) {
 		}
 		// An overdraft takes everything, since an incoming payment may let it apply.
 		if funds := a.senders[ordered.Sender]; funds != nil && funds.passIndex == a.passIndex {
-			funds.spendable -= min(ordered.Amount+pool.fee, funds.spendable)
+			funds.spendable -= min(ordered.Amount+pool.fee.Load(), funds.spendable)
 		}
 	})
 }
@@ -196,7 +196,7 @@ func (a *blockAssembly) resolveCandidates(candidates []*candidate) {
 // isExecutable reports whether a block with a time from the last executed one up to latestTime can order the transfer.
 func (a *blockAssembly) isExecutable(offered *candidate, latestTime chain.Timestamp) bool {
 	clock := &a.pool.clock
-	return offered.accounts.SenderIndex != ledger.NoAccount && offered.MaxFee >= a.pool.fee &&
+	return offered.accounts.SenderIndex != ledger.NoAccount && offered.MaxFee >= a.pool.fee.Load() &&
 		!offered.IsExpired(latestTime) && !offered.IsEarly(clock.executedTime, clock.windowSeconds) && !sigverify.IsSmallOrder(offered.Sender)
 }
 
@@ -220,7 +220,7 @@ func (a *blockAssembly) addCandidates(candidates []*candidate, areOverdrafts boo
 }
 
 func (a *blockAssembly) selectCandidates(candidates []*candidate, areOverdrafts bool) []*candidate {
-	selected, fee := make([]*candidate, 0, len(candidates)), a.pool.fee
+	selected, fee := make([]*candidate, 0, len(candidates)), a.pool.fee.Load()
 	for _, offered := range candidates {
 		if offered.original.state != idAvailable || offered.source.isInvalid || len(selected) == a.freeIDCount {
 			continue
@@ -249,7 +249,7 @@ func (a *blockAssembly) creditSources(candidates []*candidate) {
 		if original.state == idAvailable {
 			a.uncovered = append(a.uncovered, offered)
 		}
-		if original.state == idAdded || original.state == idAvailable && offered.Amount+a.pool.fee <= offered.accounts.SenderSpendable {
+		if original.state == idAdded || original.state == idAvailable && offered.Amount+a.pool.fee.Load() <= offered.accounts.SenderSpendable {
 			offered.source.usableCount++
 		}
 	}

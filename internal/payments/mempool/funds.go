@@ -48,10 +48,10 @@ func (r *reservation) removeTransfer(amount, fee uint64, isOverdraft bool) {
 
 // checkFunds returns how the pool can hold a further transfer of a sender, or the reason why it cannot.
 func (p *Pool) checkFunds(reserved *reservation, amount, spendable uint64) (isOverdraft bool, _ api.Reason) {
-	if reserved.covers(amount+p.fee, spendable) {
+	if reserved.covers(amount+p.fee.Load(), spendable) {
 		return false, ""
 	}
-	reason := reserved.checkOverdraft(p.fee, spendable)
+	reason := reserved.checkOverdraft(p.fee.Load(), spendable)
 	if reason == "" && p.overdraftCount >= maxPoolOverdraftCount {
 		reason = api.ReasonUncoveredLimit
 	}

@@ -126,7 +126,7 @@ func (i *inbox) finishTurn(sources []*source) (invalidForwarders []transport.Pee
 // HandleForward implements application.Pool. It keeps a validator's batch without
 // decoding or copying it, so the caller must not modify encoded afterwards.
 func (p *Pool) HandleForward(peer transport.PeerID, encoded []byte) error {
-	if int(peer) >= len(p.inbox.forwarders) {
+	if p.growInbox(); int(peer) >= len(p.inbox.forwarders) {
 		return p.AdmitForward(peer, encoded)
 	}
 	source := &p.inbox.forwarders[peer]

@@ -68,8 +68,10 @@ type Stats struct {
 
 // Pool holds the transfers that this node accepted and those forwarded to it.
 type Pool struct {
+	// epoch is the one that the fee and the limits are of.
+	epoch  *chain.Network
 	config Config
-	fee    uint64
+	fee    atomic.Uint64
 	inbox  inbox
 
 	mutex sync.Mutex
@@ -126,12 +128,13 @@ type sender struct {
 func New(config Config) *Pool {
 	commit, parameters := config.Ledger.GetLastCommit(), &config.Network.Parameters
 	pool := &Pool{
-		config: config, fee: parameters.TransferFee,
+		config: config, epoch: config.Network,
 		entries: map[chain.Hash]*entry{}, senders: map[chain.PublicKey]*sender{}, countByConnection: map[uint64]int{},
 		congestion: newCongestion(config.Network), executedHeight: commit.Height,
 		clock: blockClock{windowSeconds: parameters.GetExpiryWindowSeconds(), executedTime: commit.Time},
 	}
 	pool.inbox.initializeInbox(config.Network.Validators.Len(), inboxBlocks*estimateBlockCapacity(config.Network))
+	pool.fee.Store(parameters.TransferFee)
 	return pool
 }
 
@@ -188,7 +191,7 @@ func (p *Pool) deleteEntry(deleted *entry) {
 
 // chargeEntry adds an entry to its sender's reservation and to the quota that isOverdraft selects.
 func (p *Pool) chargeEntry(charged *entry) {
-	charged.sender.addTransfer(charged.Amount, p.fee, charged.isOverdraft)
+	charged.sender.addTransfer(charged.Amount, p.fee.Load(), charged.isOverdraft)
 	if charged.isOverdraft {
 		p.overdraftCount++
 	} else {
@@ -198,7 +201,7 @@ func (p *Pool) chargeEntry(charged *entry) {
 
 // releaseEntry reverts chargeEntry.
 func (p *Pool) releaseEntry(released *entry) {
-	released.sender.removeTransfer(released.Amount, p.fee, released.isOverdraft)
+	released.sender.removeTransfer(released.Amount, p.fee.Load(), released.isOverdraft)
 	switch count := p.countByConnection[released.connectionID]; {
 	case released.isOverdraft:
 		p.overdraftCount--

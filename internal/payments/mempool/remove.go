@@ -58,7 +58,7 @@ func (p *Pool) RemoveExecuted(commit *chain.Commit, payload *ledger.Payload, out
 		orderedCount++
 	}
 	p.congestion.recordBlock(len(payload.GetBytes()), len(removals), &p.clock)
-	return p.removeUnfunded(p.removeExpired(removals))
+	return p.removeUnfunded(p.followEpoch(p.removeExpired(removals)))
 }
 
 // RemoveRestored removes the transfers that the snapshot of commit has settled or left without funds.
@@ -78,7 +78,7 @@ func (p *Pool) RemoveRestored(commit *chain.Commit) (removals []Removal) {
 			removals = append(removals, Removal{ID: keys[index].ID, Cause: CauseRestored})
 		}
 	}
-	return p.removeUnfunded(p.removeExpired(removals))
+	return p.removeUnfunded(p.followEpoch(p.removeExpired(removals)))
 }
 
 // removeOrdered leaves the entry in the queue until removeExpired.

@@ -34,6 +34,7 @@ func (p *Pool) CollectTopUp() []byte {
 
 // HandleTopUp implements application.Pool. Like HandleForward, it keeps encoded.
 func (p *Pool) HandleTopUp(peer transport.PeerID, encoded []byte) error {
+	p.growInbox()
 	source := &p.inbox.forwarders[peer]
 	if p.inbox.turn < source.resumeTurn {
 		return nil

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
 const (
@@ -137,6 +138,9 @@ func (m *Mesh) handleInbound(link *connection, pendingElement *list.Element) err
 	}
 	table := m.table.Load()
 	dialer, err := m.findDialer(table, &received)
+	if received.epoch > table.network.Epoch {
+		m.endRefusal(table.findPeer(transport.PeerID(received.dialer)))
+	}
 	if received.epoch < table.network.Epoch && (dialer == nil || err != nil) {
 		return m.serveEpochs(link, received.epoch)
 	} else if err != nil {

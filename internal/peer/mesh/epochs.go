@@ -132,6 +132,17 @@ func (m *Mesh) serveEpochs(link *connection, earlier chain.Epoch) error {
 	return errors.Join(fmt.Errorf("the dialer is in the earlier epoch %d", earlier), err)
 }
 
+// endRefusal lets this node dial target, which may be nil, although that has refused it as an equivocator.
+// A dial from a later epoch suggests that the chain has given this node a new key.
+func (m *Mesh) endRefusal(target *peer) {
+	if target != nil {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		target.refusedUntil = 0
+		sendSignal(m.maintenanceSignal)
+	}
+}
+
 // epochOffer is a refusalEpoch with the bytes that were read after it.
 type epochOffer struct{ prefix []byte }
 

@@ -151,6 +151,11 @@ func (r *run) advanceChanges() {
 	}
 }
 
+var randomChangeKinds = []membership.Kind{
+	membership.AddValidator, membership.AddValidator, membership.RemoveValidator, membership.SetWeight, membership.RotateKey,
+	membership.RotateKey, membership.Leave, membership.ReinstateValidator, membership.SetParameter,
+}
+
 // GenerateChanges returns a random network whose validator set changes during random faults. For
 // every second seed, some validators attack, and come back with new keys.
 func GenerateChanges(seed uint64, validatorCount int) *Scenario {
@@ -169,12 +174,8 @@ func GenerateChanges(seed uint64, validatorCount int) *Scenario {
 			scenario.AddAttacker(index, Attack{Behaviors: []string{behavior}, ForksPerRound: 2, Start: source.drawBetween(0, 3*time.Second), IsOptional: true})
 		}
 	}
-	kinds := []membership.Kind{
-		membership.AddValidator, membership.AddValidator, membership.RemoveValidator, membership.SetWeight, membership.RotateKey,
-		membership.RotateKey, membership.Leave, membership.ReinstateValidator, membership.SetParameter,
-	}
 	for range 2 + source.IntN(7) {
-		change := Change{Start: source.drawBetween(0, 3*time.Second), Kind: pickOne(source, kinds...), Nodes: []int{source.IntN(len(scenario.Nodes))}}
+		change := Change{Start: source.drawBetween(0, 3*time.Second), Kind: pickOne(source, randomChangeKinds...), Nodes: []int{source.IntN(len(scenario.Nodes))}}
 		change.Value = uint64(pickOne(source, weights...))
 		switch {
 		case change.Kind == membership.SetParameter:

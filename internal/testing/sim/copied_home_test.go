@@ -182,15 +182,3 @@ func TestLimitLostSigningStateOfAThirdStallsTheChain(t *testing.T) {
 	scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{4, 5}, Start: time.Second, Duration: time.Second}}
 	requireViolation(t, Run(scenario, Options{}), CheckResumption)
 }
-
-func TestKnownIssueBannedThirdStopsTheChain(t *testing.T) {
-	t.Parallel()
-	scenario := NewScenario(1, 6)
-	scenario.MinDuration = 10 * time.Second
-	for index := range 2 {
-		scenario.AddAttacker(index, Attack{Behaviors: []string{"fork_bomb"}, ForksPerRound: 4, Start: time.Second})
-	}
-	testutil.ExpectFailure(t, "the chain needs a new genesis", func() error {
-		return matchViolation(t, Run(scenario, Options{}), CheckResumption)
-	})
-}

@@ -114,6 +114,11 @@ func (r *run) recordEpoch(subject *node) {
 	}
 }
 
+// getThresholdLimit returns the highest threshold that the node's transitions allow for a client of the genesis.
+func (n *node) getThresholdLimit() chain.Percent {
+	return n.epochs.GetHistory().GetThresholdLimit(n.view.Epoch)
+}
+
 func (r *run) computeHostilePercent(network *chain.Network) chain.Percent {
 	var hostileWeight chain.Weight
 	for index, weight := range network.Validators.Weights {

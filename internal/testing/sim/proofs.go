@@ -67,7 +67,7 @@ func (l listener) checkSummitProof(proof *chain.SummitProof) {
 		l.recordViolation(CheckSummitProof, "%v", err)
 		return
 	}
-	if threshold >= l.run.safeThreshold {
+	if min(threshold, l.getThresholdLimit()) >= l.run.safeThreshold {
 		l.checkCommit(proof.Commit)
 	}
 	if l.replica.GetCore() == nil {

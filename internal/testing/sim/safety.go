@@ -141,7 +141,7 @@ func (l listener) OnFinality(heights *chain.FinalHeights) {
 		l.reportedCommit, _ = l.readCommit(heights[1])
 	}
 	safeHeight := chain.Height(0)
-	if l.run.safeThreshold <= chain.MaxThreshold {
+	if l.run.safeThreshold <= l.getThresholdLimit() {
 		safeHeight = heights[l.run.safeThreshold]
 	}
 	for l.checkedHeight = max(l.checkedHeight, min(safeHeight, l.store.GetEarliestHeight())); l.checkedHeight < safeHeight; {
@@ -193,7 +193,7 @@ func (l listener) OnCertificate(certificate *chain.Certificate) {
 	l.certifiedHeights.RaiseHeight(certificate.Commit.Height, threshold)
 	if err != nil {
 		l.recordViolation(CheckCertificate, "%v", err)
-	} else if threshold >= l.run.safeThreshold {
+	} else if min(threshold, l.getThresholdLimit()) >= l.run.safeThreshold {
 		l.checkCommit(certificate.Commit)
 	}
 }
