@@ -16,6 +16,9 @@ const (
 	maxPageUnits = 1536
 	// maxPageBytes limits the approximate size of the units of one batch, with their proofs.
 	maxPageBytes = 512 << 10
+	// maxForkedBundleBytes applies to the bundle after an equivocating leader, which can have a fork and a body per validator.
+	// Receivers that lack any of them fetch for longer than a timeout.
+	maxForkedBundleBytes = 1 << 20
 )
 
 func sortByPosition(units []*dag.Unit) {
@@ -25,7 +28,7 @@ func sortByPosition(units []*dag.Unit) {
 // countPageUnits returns how many of the first units fit in one batch of about byteLimit: at least one.
 func (c *Core) countPageUnits(units []*dag.Unit, byteLimit int, getGrant func(*dag.Unit) *admission.Grant) int {
 	quorumBytes, equivocators := 66*c.validators.Len(), c.forks.ListEquivocators()
-	bodyBytes := max(maxPageBytes/wire.MaxBatchBodies, chain.HeaderBodySize+2*c.validators.Len()) + 2*len(equivocators)
+	bodyBytes := max(max(byteLimit, maxPageBytes)/wire.MaxBatchBodies, chain.HeaderBodySize+2*c.validators.Len()) + 2*len(equivocators)
 	// A batch omits an explicit id that equals its last one for that validator.
 	lastCited := make([]*dag.Unit, len(equivocators))
 	bodies, sets, grants := map[*chain.HeaderBody]bool{}, map[*admission.EndorsedSet]bool{}, map[*admission.Grant]bool{}
@@ -156,13 +159,17 @@ func (b *batchBuilder) addUnit(unit *dag.Unit) *dag.Candidate {
 // buildBundle returns proposal with the part of its downset that the peers do not hold yet.
 func (c *Core) buildBundle(proposal *dag.Unit) wire.Batch {
 	base, units := c.base, []*dag.Unit{proposal}
-	if base != nil && !c.isCitedByQuorum(base, proposal.Panorama) {
+	byteLimit := maxPageBytes
+	if c.followsEquivocator() {
+		// Each peer may hold another fork of the base.
+		base, byteLimit = c.previousBase, maxForkedBundleBytes
+	} else if base != nil && !c.isCitedByQuorum(base, proposal.Panorama) {
 		base = c.previousBase
 	}
 	units = c.graph.CollectDownset(units, func(unit *dag.Unit) bool { return isBelow(unit, base) })
 	// Peers fetch the oldest units if not all fit.
 	slices.Reverse(units)
-	units = units[:min(maxPageUnits, c.countPageUnits(units, maxPageBytes, c.forks.FindProof))]
+	units = units[:min(maxPageUnits, c.countPageUnits(units, byteLimit, c.forks.FindProof))]
 	slices.Reverse(units)
 	// A receiver checks all signatures before it accepts a proposal of the same bundle.
 	isResolvable := func(confirmed *dag.Unit) bool { return !slices.Contains(units, confirmed) }

@@ -68,6 +68,9 @@ func (c *Core) addUnrecordedEvidence(evidence *chain.Evidence) {
 	}
 	c.unrecorded[validator] = &unrecordedEvidence{evidence, c.round}
 	c.unrecordedEquivocators = append(c.unrecordedEquivocators, validator)
+	if body := evidence.First.Body; body.Era == c.config.Start.Era && body.Phase == chain.PhaseProposal && body.Round <= c.round {
+		c.repairRound = max(c.repairRound, body.Round+1)
+	}
 	c.output.NewEquivocators = append(c.output.NewEquivocators, validator)
 	c.pending.RemoveMatching(func(pending *admission.Pending) bool { return pending.Peer == validator && !pending.IsBundled })
 }

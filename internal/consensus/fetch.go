@@ -102,6 +102,11 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 	if !mustPoll {
 		c.pollAt, c.pollInterval = 0, 0
 	}
+	// The offers bring the same units. A request for them would make the volunteers collect endorsements too.
+	if c.pacemaker.IsRepairing() && c.isCollecting() && !c.hasBackupFailed() && !c.isBehind && !slices.ContainsFunc(blocked, c.isOfAwaitedBundle) {
+		units.RemoveRequest(singleKey{})
+		return NoDeadline
+	}
 	if len(blocked) == 0 && !c.isBehind && (!mustPoll || c.now < c.pollAt) {
 		units.RemoveRequest(singleKey{})
 		if mustPoll {

@@ -36,6 +36,7 @@ func (c *Core) measureProgress() pacemaker.Progress {
 		return progress
 	}
 	progress.Units = c.tallyUnits(chain.PhaseProposal)
+	progress.IsRepairRound, progress.AwaitsOffers = c.isRepairRound(), c.awaitsOffers()
 	if c.pacemaker.HasWitnessStep() {
 		progress.Witnesses = c.tallyUnits(chain.PhaseWitness)
 	}

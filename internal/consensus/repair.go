@@ -45,7 +45,8 @@ func (c *Core) countRepairUnits(peer chain.ValidatorIndex) uint32 {
 	return c.earlyUnitCounts[peer]
 }
 
-// fetchForCollection requests the dependencies of blocked units that would complete a quorum or save a summit level.
+// fetchForCollection requests the dependencies of blocked units that would complete a quorum or save a summit level,
+// and those of all blocked units after a forked proposal.
 func (c *Core) fetchForCollection(tally *pacemaker.Tally) {
 	if !c.isCollecting() || c.pending.IsEmpty() || c.round < c.urgentRoundCount {
 		return
@@ -57,7 +58,7 @@ func (c *Core) fetchForCollection(tally *pacemaker.Tally) {
 			weight += validatorWeight
 		}
 	}
-	if c.quorums.CountLevels(weight) < c.quorums.CountLevels(tally.Arrived) {
+	if c.isRepairRound() || c.quorums.CountLevels(weight) < c.quorums.CountLevels(tally.Arrived) {
 		c.fetchNow()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
@@ -86,6 +87,7 @@ func (c *Core) BuildResponse(
 	// A tip is fixed, and may be signed, once the evidence is recorded and synced.
 	if len(c.output.Evidence) == 0 && c.graph.IsFaulty(unproven[0].Creator) {
 		if offer := c.buildOffer(stored, unproven); offer != nil {
+			c.recordRepairStep(pacemaker.RepairStepOffer, request.Peer)
 			return offer, cost, false
 		}
 		if !mustCollect {

@@ -7,6 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/requester"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -40,6 +41,8 @@ type offerState struct {
 	offerCollectionAt time.Duration
 	// refusesOffersUntil follows a timeout of offerCollection.
 	refusesOffersUntil time.Duration
+	// repairRound follows the last round with forked proposals, or is 0. mergedRound is the round of the last complete offerCollection.
+	repairRound, mergedRound chain.Round
 }
 
 // buildOffer returns a response with the whole page of request and the tips for unproven,
@@ -78,6 +81,30 @@ func (c *Core) buildOffer(request *unitRequest, unproven []*dag.Unit) []byte {
 	return encoded
 }
 
+// followsEquivocator reports whether the last followed leader has equivocated.
+func (c *Core) followsEquivocator() bool {
+	return c.base != nil && c.isKnownEquivocator(c.base.Creator)
+}
+
+// isRepairRound reports whether validators may have confirmed different forks of a proposal in the previous round.
+func (c *Core) isRepairRound() bool {
+	return c.followsEquivocator() || (c.repairRound == c.round && c.round != 0)
+}
+
+// awaitsOffers reports whether a collector postpones its proposal although it has a quorum. Each validator that
+// it omitted would need a collection of a later leader, and would fail as a leader until then.
+func (c *Core) awaitsOffers() bool {
+	hasWork := len(c.newOfferers) != 0 || c.offerCollection != nil || c.config.Peers.ownUnits.CountRequests() != 0
+	return hasWork && c.isRepairRound() && c.mergedRound != c.round && !c.hasBackupFailed()
+}
+
+// recordRepairStep gives collector more time, if it is one and the leader before it has equivocated.
+func (c *Core) recordRepairStep(step pacemaker.RepairStep, collector chain.ValidatorIndex) {
+	if rank := slices.Index(c.listCollectors(), collector); rank >= 0 && c.isRepairRound() {
+		c.pacemaker.RecordRepairStep(c.now, step, rank)
+	}
+}
+
 func (c *Core) acceptsOffer(peer chain.ValidatorIndex) bool {
 	return c.canSign() && c.now >= c.refusesOffersUntil && !c.peers[peer].hasConflictingTips
 }
@@ -95,6 +122,7 @@ func (c *Core) receiveOffer(peer chain.ValidatorIndex, response *wire.UnitRespon
 		if !state.hasConflictingTips {
 			state.offer, outcome = response, requester.OutcomeComplete
 			c.addOfferer(peer)
+			c.recordRepairStep(pacemaker.RepairStepOffer, c.config.Self)
 		}
 	}
 	c.config.Peers.ownUnits.RecordResponse(c.now, peer, transport.PeerID(peer), outcome)
@@ -135,7 +163,7 @@ func (c *Core) advanceOffers() {
 		c.removeTipCollection(active)
 		c.newOfferers, c.firstOfferAt = append(active.offerers, c.newOfferers...), 0
 	}
-	if len(c.newOfferers) == 0 {
+	if len(c.newOfferers) == 0 || c.hasOwnProposalInProgress() || c.pacemaker.AwaitsRepair(c.now) {
 		return
 	}
 	if startAt := c.firstOfferAt + maxOfferWait; c.now < startAt && c.config.Peers.ownUnits.CountRequests() != 0 {
@@ -145,6 +173,14 @@ func (c *Core) advanceOffers() {
 	c.startOfferCollection()
 	// The next call sets the timers, and requests the units of discarded offers again.
 	c.output.Deadline, c.fetchAt = c.now, c.now
+}
+
+// hasOwnProposalInProgress reports whether the round needs no further offers, and a collection would delay this node's proposal.
+func (c *Core) hasOwnProposalInProgress() bool {
+	if c.isCollecting() {
+		return !c.hasBackupFailed() && !c.awaitsOffers() && c.validators.IsQuorum(c.sumWeightFrom(c.round-1, chain.PhaseProposal))
+	}
+	return c.base != nil && c.base.Creator == c.config.Self && !c.hasTimedOut()
 }
 
 func (c *Core) hasConflictingTips(peer chain.ValidatorIndex) bool {
@@ -169,6 +205,7 @@ func (c *Core) startOfferCollection() {
 	c.newOfferers = postponed
 	if len(included) != 0 {
 		c.offerCollection, c.offerCollectionAt = c.startTipCollection(page, included), c.now
+		c.recordRepairStep(pacemaker.RepairStepEndorsement, c.config.Self)
 	}
 }
 
@@ -184,6 +221,7 @@ func (c *Core) admitOffers(offerers []chain.ValidatorIndex, endorsed *admission.
 			c.penalizePeer(peer, err)
 		}
 		c.config.Counters.TipOffersMerged++
+		c.mergedRound = c.round
 		c.mustDetect, c.output.Deadline, c.fetchAt = true, c.now, c.now
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
@@ -46,8 +47,7 @@ func (c *Core) mustCollect(peer chain.ValidatorIndex, request *unitRequest, fork
 
 // mayOffer reports whether the round may be waiting for the own units that request names, which depend on fork.
 func (c *Core) mayOffer(request *unitRequest, fork *dag.Unit) bool {
-	followsEquivocator := c.base != nil && (c.isKnownEquivocator(c.base.Creator) || c.base.Creator == fork.Creator)
-	return request.AcceptsOffer && (followsEquivocator || c.hasTimedOut())
+	return request.AcceptsOffer && (c.isRepairRound() || (c.base != nil && c.base.Creator == fork.Creator) || c.hasTimedOut())
 }
 
 // closeChains fetches or records the evidence against the creators of units, which holder claims to hold.
@@ -174,6 +174,7 @@ func (c *Core) endorseTips(peer chain.ValidatorIndex, request *wire.TipRequest) 
 	}
 	if len(conflicts) == 0 {
 		c.sendEndorsement(peer, merged.ComputeDigest(c.config.Start.ID))
+		c.recordRepairStep(pacemaker.RepairStepEndorsement, peer)
 		return
 	}
 	// A set from the log has no signature. The random samples of all endorsers cover the others.

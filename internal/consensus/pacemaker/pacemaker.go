@@ -156,6 +156,7 @@ type roundState struct {
 	hedgeDelay            time.Duration
 	hasSharedUnits        bool
 	backoff               backoffMode
+	repairState
 }
 
 // New returns a pacemaker in round 0. The caller calls EnterRound before AdvanceRound.
@@ -196,11 +197,17 @@ func (p *Pacemaker) EnterRound(now time.Duration, start RoundStart) {
 	p.assertInvariant(start.Round > p.start.Round || p.start.Round == 0, "the next round is not later")
 	p.raiseTimeoutFloor(now)
 	p.countBackoffRound(now)
+	wasRepairing := p.IsRepairing()
 	p.roundState = roundState{
 		start: start, enteredAt: now, timeoutAt: now + p.GetTimeout(), oneThirdAt: NoDeadline,
 		collectingAt: NoDeadline, witnessStepAt: NoDeadline, quorumAt: NoDeadline, witnessQuorumAt: NoDeadline,
 	}
 	p.attemptStarts[0], p.hedgeDelay = now, p.getHedgeDelay()
+	if wasRepairing {
+		// The large bundle of that round is still being validated, and has a backlog of entries behind it.
+		p.timeoutAt += p.GetTimeout()
+		p.hedgeDelay = p.timeoutAt - now
+	}
 	if p.start.IsIdle {
 		p.timeoutAt += p.config.Timing.IdleRound
 	}

@@ -13,6 +13,8 @@ type Progress struct {
 	IsIdle bool
 	// HasLeaderFailed is set if the last collector is disconnected, has equivocated, or has made a proposal that nobody may confirm.
 	HasLeaderFailed bool
+	// IsRepairRound is set if the previous round's proposal has forks, and AwaitsOffers while the validator gathers their proofs.
+	IsRepairRound, AwaitsOffers bool
 	// HasRoundEnded is set if more than a third of the weight has a unit of this round or a later one.
 	HasRoundEnded bool
 

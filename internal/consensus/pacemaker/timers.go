@@ -94,7 +94,7 @@ func (p *Pacemaker) getHedgeDelay() time.Duration {
 
 // getHedgeTime applies only while rounds certify blocks. Otherwise the first leader is unlikely to be the cause.
 func (p *Pacemaker) getHedgeTime() time.Duration {
-	if p.attempt > 0 || p.start.LeaderCount < 2 || p.start.IsIdle || p.HasWitnessStep() || p.backoff != backoffNone ||
+	if p.attempt > 0 || p.start.LeaderCount < 2 || p.start.IsIdle || p.HasWitnessStep() || p.IsRepairing() || p.backoff != backoffNone ||
 		p.certifiedRound == 0 || p.start.Round > p.certifiedRound+maxUncertifiedHedgedRounds {
 		return NoDeadline
 	}
@@ -103,7 +103,7 @@ func (p *Pacemaker) getHedgeTime() time.Duration {
 
 // getShareTime does not apply to round 1, whose units confirm no proposal.
 func (p *Pacemaker) getShareTime(progress *Progress) time.Duration {
-	if p.step != StepCollecting || p.hasSharedUnits || p.start.OwnRank >= sharingLeaderCount ||
+	if p.step != StepCollecting || p.hasSharedUnits || (progress.IsRepairRound && p.attempt < 2) || p.start.OwnRank >= sharingLeaderCount ||
 		p.start.Round <= 1 || p.isQuorum(progress.Units.Arrived) {
 		return NoDeadline
 	}
@@ -134,6 +134,9 @@ func (p *Pacemaker) getLeaderTimer(progress *Progress) timer {
 	switch p.step {
 	case StepPreparing:
 		expiresAt := max(p.getTurnTime(progress), p.quorumAt+p.getUnitWait(&progress.Units))
+		if progress.AwaitsOffers {
+			expiresAt = max(expiresAt, p.quorumAt+p.getRepairStepDuration())
+		}
 		if progress.NeedsWitnessStep {
 			return timer{ActionBeginWitnessStep, expiresAt}
 		}
@@ -170,7 +173,7 @@ func (p *Pacemaker) getTurnTime(progress *Progress) time.Duration {
 		earlierTurnCount++
 	}
 	return max(p.enteredAt+minRound, p.collectingAt+p.scaleEstimate(backupWaitPercent),
-		p.quorumAt+p.getTurnsDuration(earlierTurnCount))
+		p.quorumAt+p.getTurnsDuration(earlierTurnCount), p.repairTurnEnd)
 }
 
 // getUnitWait returns how long after its quorum a collector waits for the missing units of tally.

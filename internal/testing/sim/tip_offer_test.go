@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -59,5 +60,20 @@ func TestOfferThatContradictsAnEarlierTipIsLeftOut(t *testing.T) {
 	})
 	if conflictCount := result.Traffic[wire.KindTipConflict].MessageCount; conflictCount == 0 || offerCount < 16 {
 		t.Errorf("%d conflicts and %d merged offers, expected some and at least 16", conflictCount, offerCount)
+	}
+}
+
+// With these costs, each exchange of the collector with all validators takes longer than a usual timeout.
+func TestRepairOfAForkedProposalOnBusyCoresNeedsNoStall(t *testing.T) {
+	t.Parallel()
+	scenario := NewLatencyScenario("steady", 1, 40, time.Second)
+	scenario.Costs.SentPacket *= 7
+	scenario.Costs.ReceivedPacket *= 7
+	scenario.AddAttacker(0, Attack{Behaviors: []string{"private_proposals"}, ForksPerRound: 40, Start: measurementStart})
+	scenario.Nodes[0].Weight = 6
+	result := measureChecked(t, scenario, 3*time.Second)
+	if result.MaxStoredForks < 30 || result.TipCollectionCount > 6 || result.StallCount != 0 {
+		t.Errorf("%d forks took %d collections and %d stalls, expected at least 30, at most 6 and none",
+			result.MaxStoredForks, result.TipCollectionCount, result.StallCount)
 	}
 }
