@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -96,7 +95,7 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	shard, err := broadcast.DecodeShard(r.config.Network, encoded)
 	if err != nil {
 		// A datagram of another epoch can pass its sender's notice.
-		if _, era := wire.ReadEnvelope(codec.NewReader(encoded)); era == r.era {
+		if era := broadcast.ReadEra(encoded); era == r.era {
 			r.penalizePeer(transport.PeerID(peer), err)
 		} else {
 			r.admitEra(peer, era, wire.KindShard, encoded)

@@ -165,6 +165,13 @@ func BuildShards(network *chain.Network, signer chain.Signer, key Key, dataLengt
 	return messages, nil
 }
 
+// ReadEra returns the era of a shard, whose other fields depend on that era's validator set.
+func ReadEra(message []byte) chain.Era {
+	reader := codec.NewReader(message)
+	reader.ReadBytes(2)
+	return chain.Era(reader.ReadUint64())
+}
+
 // DecodeShard parses message, and hashes only its header. The shard aliases message.
 func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	reader := codec.NewReader(message)
