@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -62,7 +61,7 @@ func (c *Client) GetAccount(ctx context.Context, address Address) (Account, erro
 			EntryCount: latest.GetEntryCount(), Height: Height(latest.GetHeight()), Time: exportTime(chain.Timestamp(latest.GetBlockTimeMs())),
 		}, err
 	}
-	return exportAccount(c.network, address, &latest.state.Account), err
+	return exportAccount(c.getLatestNetwork(), address, &latest.state.Account), err
 }
 
 // HasAccount returns the Exists of GetAccount. An account is never closed, so one node's proof of any
@@ -79,7 +78,7 @@ func (c *Client) HasAccount(ctx context.Context, address Address) (bool, error) 
 		}
 		report := latestReport{GetAccountResponse: response.Msg, source: target}
 		err = c.proveReport(ctx, latestQuery{address: address, withProof: true}, &report)
-		return exportAccount(c.network, address, &report.state.Account).Exists, err
+		return exportAccount(c.getLatestNetwork(), address, &report.state.Account).Exists, err
 	})
 	if exists {
 		return true, nil
@@ -101,11 +100,12 @@ func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, e
 	if err != nil {
 		return Account{}, err
 	}
-	network, err := importNetwork(exported)
+	history, err := importNetwork(exported)
 	if err != nil {
 		return Account{}, err
 	}
-	return (&Client{Inspector: i, network: network, verifier: sigverify.New(), commits: newCommitCache()}).GetAccount(ctx, address)
+	reader := &Client{Inspector: i, network: history.GetGenesis(), epochs: newEpochTracker(history, exported.Anchor), verifier: history.GetVerifier(), commits: newCommitCache()}
+	return reader.GetAccount(ctx, address)
 }
 
 // GetActivationNonce returns the proved number of transfers that address sent before the activation of rules version 2.

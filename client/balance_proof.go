@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/types"
@@ -75,7 +74,7 @@ func buildCutoff(instant time.Time, offset time.Duration) proof.Cutoff {
 
 // withProofs returns a client for reads that ignores Config.SkipProofs.
 func (c *Client) withProofs() *Client {
-	return &Client{Inspector: c.Inspector, network: c.network, verifier: c.verifier, commits: c.commits}
+	return &Client{Inspector: c.Inspector, network: c.network, epochs: c.epochs, verifier: c.verifier, commits: c.commits}
 }
 
 // proveCutoffs completes balance, which has its address and the times of its cutoffs. A result can come with ErrStale.
@@ -109,11 +108,11 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 	if err != nil {
 		return nil, err
 	}
-	statement, err := balance.Verify(c.network, commits)
+	statement, err := balance.Verify(c.getLatestNetwork(), commits)
 	if err != nil {
 		return nil, err
 	}
-	return exportBalance(c.network, balance, statement), staleErr
+	return exportBalance(c.getLatestNetwork(), balance, statement), staleErr
 }
 
 // encloseCutoff sets the height of cutoff, which is that of the activation if it has no time, and returns the nearest provable states.
@@ -154,7 +153,7 @@ func (c *Client) EncodeBalanceFile(ctx context.Context, balance *BalanceProof) (
 		}
 		commitChains = append(commitChains, commitChain)
 	}
-	return balance.verified.EncodeFile(c.network.ChainID, balance.statement, commitChains)
+	return balance.verified.EncodeFile(c.epochs.history, balance.statement, commitChains)
 }
 
 // VerifyBalanceFile is VerifyProofFile for the result of EncodeBalanceFile. The state need not be the latest.
@@ -163,9 +162,9 @@ func VerifyBalanceFile(contents []byte, network *Network, threshold Percent) (*B
 	if err != nil {
 		return nil, 0, err
 	}
-	balance, statement, reached, err := proof.VerifyBalanceFile(contents, trusted, sigverify.New(), threshold)
+	balance, statement, reached, err := proof.VerifyBalanceFile(contents, trusted, threshold)
 	if err != nil {
 		return nil, 0, markMalformed(err)
 	}
-	return exportBalance(trusted, balance, statement), reached, nil
+	return exportBalance(trusted.GetLatest().Network, balance, statement), reached, nil
 }

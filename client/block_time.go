@@ -139,9 +139,12 @@ func (c *Client) fetchBlockTime(ctx context.Context, target *node) (Timestamp, e
 		return 0, err
 	}
 	if c.skipProofs {
-		return Timestamp(response.Msg.GetBlockTimeMs()), nil
+		if response.Msg.GetFee() != c.getLatestNetwork().Parameters.TransferFee {
+			err = c.fetchTransitions(ctx, target, c.getLatestNetwork().Epoch+1)
+		}
+		return Timestamp(response.Msg.GetBlockTimeMs()), err
 	}
-	proved, err := c.verifyCommitChain(response.Msg.GetCommitChain(), Height(response.Msg.GetHeight()), DefaultThreshold)
+	proved, err := c.verifyCommitChain(ctx, target, response.Msg.GetCommitChain(), Height(response.Msg.GetHeight()), DefaultThreshold)
 	if err != nil {
 		return 0, fmt.Errorf("the node may run another chain id than %s: %w", c.network.ChainID, err)
 	}

@@ -78,7 +78,7 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 			}
 			last, remaining.From = new(*page[len(page)-1]), remaining.From+Height(len(page))
 			for _, block := range page {
-				if !yield(exportBlock(c.network, block), nil) {
+				if !yield(exportBlock(c.getLatestNetwork(), block), nil) {
 					return
 				}
 			}
@@ -215,7 +215,7 @@ func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange
 // verifyHeader checks the era, round and proposer of a block whose commit is proved.
 func (c *Client) verifyHeader(block *api.Block) error {
 	reader := codec.NewReader(block.Header)
-	header := chain.ReadBlockHeader(reader, c.network)
+	header := chain.ReadBlockHeader(reader, c.getLatestNetwork())
 	if err := reader.Finish(); err != nil {
 		return markMalformed(err)
 	}

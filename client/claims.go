@@ -97,7 +97,7 @@ func (s *submitter) completeClaimGroup(group *claimGroup, proved *provedCommit, 
 }
 
 func (s *submitter) verifyClaim(claiming *attempt, proved *provedCommit) {
-	if err := proved.verifyResult(s.client.network, claiming.claim); err != nil {
+	if err := proved.verifyResult(s.client.getLatestNetwork(), claiming.claim); err != nil {
 		s.client.nodes.recordInvalidResponse(claiming.target)
 		s.handleFailure(claiming, failure{status: StatusUnknown, reason: ReasonInvalidProof, err: err})
 		return

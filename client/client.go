@@ -2,7 +2,7 @@
 //
 // A Client submits transfers and reads finalized data through any number of
 // nodes, none of which it trusts: it reports a transfer or block as final only
-// after it has verified a proof against the genesis. It resends and fails over
+// after it has verified a proof against the genesis and the certified changes of the validators. It resends and fails over
 // by itself, which is safe because a transfer is ordered at most once, until
 // it has a proof that the transfer is final or expired.
 //
@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 )
 
 const (
@@ -48,7 +47,9 @@ type Config struct {
 // verified certificates and remembers faulty nodes.
 type Client struct {
 	*Inspector
+	// network is the genesis, for the values that no change affects. See getLatestNetwork.
 	network    *chain.Network
+	epochs     *epochTracker
 	verifier   chain.Verifier
 	skipProofs bool
 	commits    *commitCache
@@ -59,7 +60,7 @@ type Client struct {
 
 // New returns a client without contacting any node.
 func New(config Config) (*Client, error) {
-	network, err := importNetwork(config.Network)
+	history, err := importNetwork(config.Network)
 	if err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
@@ -71,7 +72,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{Inspector: inspector, network: network, verifier: sigverify.New(),
+	client := &Client{Inspector: inspector, network: history.GetGenesis(), verifier: history.GetVerifier(), epochs: newEpochTracker(history, config.Network.Anchor),
 		skipProofs: config.SkipProofs, commits: newCommitCache()}
 	client.chainClock.window = client.getExpiryWindow()
 	client.submitter = newSubmitter(client, config)

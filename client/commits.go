@@ -103,7 +103,7 @@ func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, t
 	} else if err != nil {
 		return nil, err
 	}
-	return c.verifyCommitChain(response.Msg.GetCommitChain(), height, threshold)
+	return c.verifyCommitChain(ctx, target, response.Msg.GetCommitChain(), height, threshold)
 }
 
 // getHeightProofTimeout returns the time after which a reported height without a proof yields to a lower one.
@@ -138,7 +138,10 @@ func (c *Client) proveCommitWithRetries(ctx context.Context, height Height, thre
 }
 
 // verifyCommitChain caches the commits of a valid chain that starts at height, and returns the first.
-func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height, threshold Percent) (*provedCommit, error) {
+func (c *Client) verifyCommitChain(ctx context.Context, source *node, message *bulrushv1.CommitChain, height Height, threshold Percent) (*provedCommit, error) {
+	if err := c.followEpochs(ctx, source, message, threshold); err != nil {
+		return nil, err
+	}
 	c.commits.verifyMutex.Lock()
 	defer c.commits.verifyMutex.Unlock()
 	if proved := c.commits.findCommit(height, threshold); proved != nil {
@@ -151,9 +154,9 @@ func (c *Client) verifyCommitChain(message *bulrushv1.CommitChain, height Height
 	return c.cacheCommitChain(commitChain, threshold)
 }
 
-// decodeCommitChain returns an unverified chain that starts at height.
+// decodeCommitChain returns an unverified chain that starts at height. followEpochs must precede it.
 func (c *Client) decodeCommitChain(message *bulrushv1.CommitChain, height Height) (*api.CommitChain, error) {
-	commitChain, err := convert.DecodeCommitChain(message, c.network)
+	commitChain, err := convert.DecodeCommitChain(message, c.getLatestNetwork())
 	if err != nil {
 		return nil, markMalformed(err)
 	}
@@ -166,7 +169,7 @@ func (c *Client) decodeCommitChain(message *bulrushv1.CommitChain, height Height
 
 // cacheCommitChain verifies commitChain, caches its commits and returns the first.
 func (c *Client) cacheCommitChain(commitChain *api.CommitChain, threshold Percent) (*provedCommit, error) {
-	reached, err := proof.VerifyCommitChain(c.network, c.verifier, commitChain, threshold)
+	reached, err := proof.VerifyCommitChain(c.epochs.history, commitChain, threshold)
 	if err != nil {
 		return nil, err
 	}
@@ -181,6 +184,7 @@ func (c *Client) cacheCommitChain(commitChain *api.CommitChain, threshold Percen
 	c.commits.addCommit(commitChain.GetSignedCommit(), reached)
 	if reached >= DefaultThreshold {
 		c.chainClock.observeCommit(commitChain.GetSignedCommit().Time)
+		c.epochs.extendTrust(commitChain.GetSignedCommit().Time)
 	}
 	return &provedCommit{commit: *proof.GetFirstCommit(commitChain), threshold: reached}, nil
 }
@@ -201,5 +205,5 @@ func (c *Client) proveResult(ctx context.Context, result *api.Result, threshold 
 	if err != nil {
 		return err
 	}
-	return proved.verifyResult(c.network, result)
+	return proved.verifyResult(c.getLatestNetwork(), result)
 }

@@ -84,12 +84,7 @@ func (c *Client) findLaterChain(
 		case err != nil:
 			high = probed
 		default:
-			commitChain, err := c.decodeCommitChain(response.Msg.GetCommitChain(), probed)
-			if err != nil {
-				return nil, 0, err
-			}
-			reached, err := proof.VerifyCommitChain(c.network, c.verifier, commitChain, threshold)
-			return commitChain, reached, err
+			return c.verifyUncachedChain(ctx, target, response.Msg.GetCommitChain(), probed, threshold)
 		}
 	}
 	return nil, 0, fmt.Errorf("no proof of %d%% above height %d in %d requests", threshold, height, maxProbeCount)

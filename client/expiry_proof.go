@@ -5,8 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
@@ -21,6 +20,7 @@ type ExpiryProof struct {
 	Time time.Time
 
 	verified  *proof.Expiry
+	history   *membership.History
 	threshold Percent
 }
 
@@ -29,17 +29,17 @@ func (p *ExpiryProof) EncodeFile(chainID Hash) ([]byte, error) {
 	if p.verified == nil {
 		return nil, errors.New("the proof is empty, expected one from GetExpiryProof or VerifyExpiryFile")
 	}
-	return p.verified.EncodeFile(chainID)
+	return p.verified.EncodeFile(chainID, p.history)
 }
 
 // verifyExpiryProof requires at least DefaultThreshold, because an expiry permits signing the payment again.
-func verifyExpiryProof(received *proof.Expiry, network *chain.Network, threshold Percent) (*ExpiryProof, error) {
-	reached, err := received.Verify(network, sigverify.New(), max(threshold, DefaultThreshold))
+func verifyExpiryProof(received *proof.Expiry, history *membership.History, threshold Percent) (*ExpiryProof, error) {
+	reached, err := received.Verify(history, max(threshold, DefaultThreshold))
 	if err != nil {
 		return nil, err
 	}
 	commit := proof.GetFirstCommit(&received.Chain)
-	return &ExpiryProof{Transfer(received.Transfer), commit.Height, exportTime(commit.Time), received, reached}, nil
+	return &ExpiryProof{Transfer(received.Transfer), commit.Height, exportTime(commit.Time), received, history, reached}, nil
 }
 
 // GetExpiryProof returns a verified proof that expired was not ordered, and the threshold that it reaches. It waits for the expiry.
@@ -61,7 +61,7 @@ func (c *Client) GetExpiryProof(ctx context.Context, expired Transfer, threshold
 		if err != nil {
 			return nil, err
 		}
-		return verifyExpiryProof(&proof.Expiry{Transfer: transfer.Transfer(expired), Absence: absences[0].Absence, Chain: *commitChain}, c.network, threshold)
+		return verifyExpiryProof(&proof.Expiry{Transfer: transfer.Transfer(expired), Absence: absences[0].Absence, Chain: *commitChain}, c.epochs.history, threshold)
 	})
 	if err != nil {
 		return nil, 0, err

@@ -217,7 +217,7 @@ func (r *historyReader) visitEntries(entries []api.HistoryEntry, lastHeight Heig
 	defer r.progressTimer.Reset(r.Timeout)
 	index, _ := slices.BinarySearchFunc(entries, r.From, func(entry api.HistoryEntry, height Height) int { return cmp.Compare(entry.Height, height) })
 	for ; index < len(entries) && entries[index].Height <= r.To; index++ {
-		if !r.visit(exportHistoryEntry(r.client.network, &entries[index])) {
+		if !r.visit(exportHistoryEntry(r.client.getLatestNetwork(), &entries[index])) {
 			return errVisitStopped
 		}
 	}

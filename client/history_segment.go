@@ -152,7 +152,7 @@ func (r *segmentReader) verifyGroup(ctx context.Context, source *node, group []*
 				return err
 			}
 		}
-		if err := proof.VerifyHistoryEntry(r.client.network, &proved.commit, r.address, entry); err != nil {
+		if err := proof.VerifyHistoryEntry(r.client.getLatestNetwork(), &proved.commit, r.address, entry); err != nil {
 			return err
 		}
 		if !r.keepsPaths {

@@ -127,7 +127,7 @@ func exportEntry(entry api.Entry) Entry {
 }
 
 func exportHistoryEntry(network *chain.Network, entry *api.HistoryEntry) HistoryEntry {
-	exported := HistoryEntry{exportEntry(entry.Entry), Position(entry.Position), exportTime(entry.Time), proof.GetTransferFee(network, entry.Transfer), entry.CollectedFees}
+	exported := HistoryEntry{exportEntry(entry.Entry), Position(entry.Position), exportTime(entry.Time), proof.GetTransferFee(network, entry), entry.CollectedFees}
 	if entry.Transfer != nil {
 		exported.Transfer = new(*exported.Transfer) // The cache keeps the original.
 	}

@@ -9,11 +9,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // Proof is a verified proof of the Entry at Position. Its hashes and signatures are opaque.
@@ -26,6 +27,7 @@ type Proof struct {
 	Fee uint64
 
 	verified  *proof.Proof
+	history   *membership.History
 	threshold Percent
 }
 
@@ -34,16 +36,16 @@ func (p *Proof) EncodeFile(chainID Hash) ([]byte, error) {
 	if p.verified == nil {
 		return nil, errors.New("the proof is empty, expected one from GetProof or VerifyProofFile")
 	}
-	return p.verified.EncodeFile(chainID)
+	return p.verified.EncodeFile(chainID, p.history)
 }
 
-func verifyProof(received *proof.Proof, network *chain.Network, threshold Percent) (*Proof, error) {
-	reached, err := received.Verify(network, sigverify.New(), threshold)
+func verifyProof(received *proof.Proof, history *membership.History, threshold Percent) (*Proof, error) {
+	reached, err := received.Verify(history, threshold)
 	if err != nil {
 		return nil, err
 	}
 	commit := proof.GetFirstCommit(&received.Chain)
-	return &Proof{exportEntry(received.Entry), Position(received.Position), exportTime(commit.Time), proof.GetFee(network, commit), received, reached}, nil
+	return &Proof{exportEntry(received.Entry), Position(received.Position), exportTime(commit.Time), proof.GetFee(history.GetLatest().Network, commit), received, history, reached}, nil
 }
 
 // GetProof returns a verified proof of a final transfer and the threshold that it reaches.
@@ -74,11 +76,14 @@ func (c *Client) fetchProof(
 			// This request fails too if it is the transfer that the node lacks.
 			response, err = target.getService().GetProof(ctx, connect.NewRequest(&bulrushv1.GetProofRequest{Id: id.String()}))
 		}
+		if err == nil {
+			err = c.followEpochs(ctx, target, response.Msg.GetCommitChain(), threshold)
+		}
 		if err != nil {
 			return nil, err
 		}
 		received, entryErr := convert.DecodeHistoryEntry(response.Msg.GetEntry())
-		commitChain, chainErr := convert.DecodeCommitChain(response.Msg.GetCommitChain(), c.network)
+		commitChain, chainErr := convert.DecodeCommitChain(response.Msg.GetCommitChain(), c.getLatestNetwork())
 		if err := errors.Join(entryErr, chainErr); err != nil {
 			return nil, markMalformed(err)
 		}
@@ -94,7 +99,7 @@ func (c *Client) fetchProof(
 		if err := c.verifySignatures([]api.Entry{received.Entry}); err != nil {
 			return nil, err
 		}
-		return verifyProof(&proof.Proof{Entry: received.Entry, Position: received.Position, Path: received.Path, Chain: *commitChain}, c.network, threshold)
+		return verifyProof(&proof.Proof{Entry: received.Entry, Position: received.Position, Path: received.Path, Chain: *commitChain}, c.epochs.history, threshold)
 	})
 	if err != nil {
 		return nil, 0, err
@@ -121,10 +126,14 @@ func VerifyProofFile(contents []byte, network *Network, threshold Percent) (*Pro
 	return verified, verified.threshold, nil
 }
 
-func resolveFileArguments(network *Network, threshold Percent) (*chain.Network, Percent, error) {
+func resolveFileArguments(network *Network, threshold Percent) (*membership.History, Percent, error) {
 	threshold, thresholdErr := resolveThreshold(threshold)
 	trusted, networkErr := importNetwork(network)
-	return trusted, threshold, errors.Join(thresholdErr, networkErr)
+	err := errors.Join(thresholdErr, networkErr)
+	if err == nil && network.Anchor.isExplicit() {
+		err = trusted.CheckTrustPeriod(types.NewTimestamp(network.Anchor.ConfirmedAt), types.NewTimestamp(time.Now()))
+	}
+	return trusted, threshold, err
 }
 
 // fetchCommitChain returns a verified chain from height to a certificate.
@@ -137,9 +146,19 @@ func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Heig
 	} else if err != nil {
 		return nil, err
 	}
-	commitChain, err := c.decodeCommitChain(response.Msg.GetCommitChain(), height)
-	if err == nil {
-		_, err = proof.VerifyCommitChain(c.network, c.verifier, commitChain, threshold)
-	}
+	commitChain, _, err := c.verifyUncachedChain(ctx, target, response.Msg.GetCommitChain(), height, threshold)
 	return commitChain, err
+}
+
+// verifyUncachedChain returns the chain of message, which starts at height, and its threshold.
+func (c *Client) verifyUncachedChain(ctx context.Context, source *node, message *bulrushv1.CommitChain, height Height, threshold Percent) (*api.CommitChain, Percent, error) {
+	if err := c.followEpochs(ctx, source, message, threshold); err != nil {
+		return nil, 0, err
+	}
+	commitChain, err := c.decodeCommitChain(message, height)
+	if err != nil {
+		return nil, 0, err
+	}
+	reached, err := proof.VerifyCommitChain(c.epochs.history, commitChain, threshold)
+	return commitChain, reached, err
 }

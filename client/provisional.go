@@ -130,7 +130,7 @@ func (s *submitter) completeProvisionalGroup(key claimKey, proved *provedCommit)
 }
 
 func (s *submitter) verifyProvisionalResult(open *attempt, claim api.Result, proved *provedCommit) {
-	if proved.verifyResult(s.client.network, &claim) == nil {
+	if proved.verifyResult(s.client.getLatestNetwork(), &claim) == nil {
 		open.claim = &claim
 		s.stats.EarlyResultCount++
 		s.earlyHeight, s.earlyResultAt = max(s.earlyHeight, claim.Height), time.Now()

@@ -67,19 +67,22 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 		if err != nil {
 			return nil, err
 		}
-		isListed := map[ValidatorIndex]bool{}
+		if err := c.fetchTransitions(ctx, target, c.getLatestNetwork().Epoch+1); err != nil {
+			return nil, err
+		}
+		isListed, network := map[Address]bool{}, c.getLatestNetwork()
 		return convert.DecodeList(response.Msg.GetEvidence(), "evidence",
 			func(message *bulrushv1.Evidence) (Evidence, error) {
-				verified, err := proof.VerifyEvidence(message.GetRecord(), c.network, c.verifier)
+				verified, err := proof.VerifyEvidence(message.GetRecord(), network, c.verifier)
 				if err != nil {
 					return Evidence{}, err
 				}
-				index := verified.GetValidator()
-				if isListed[index] {
+				index, key := verified.GetValidator(), *verified.GetKey(network)
+				if isListed[key] {
 					return Evidence{}, fmt.Errorf("%w: validator %d has a second record", ErrInvalid, index)
 				}
-				isListed[index] = true
-				return Evidence{Validator: c.network.Validators.Keys[index], ValidatorIndex: index, Era: verified.GetEra(), Record: message.GetRecord()}, nil
+				isListed[key] = true
+				return Evidence{Validator: key, ValidatorIndex: index, Era: verified.GetEra(), Record: message.GetRecord()}, nil
 			})
 	})
 	if err != nil {
@@ -88,7 +91,7 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 	var records []Evidence
 	for _, response := range responses {
 		for _, record := range response.value {
-			if !slices.ContainsFunc(records, func(listed Evidence) bool { return listed.ValidatorIndex == record.ValidatorIndex }) {
+			if !slices.ContainsFunc(records, func(listed Evidence) bool { return listed.Validator == record.Validator }) {
 				records = append(records, record)
 			}
 		}

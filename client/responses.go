@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -33,7 +34,7 @@ func (f *failure) concernsOneTransfer() bool {
 
 func (s *submitter) handleResponse(responded *attempt, response *api.Result, leader *node) {
 	responded.detachFromStream()
-	current, target := responded.submission, responded.target
+	current := responded.submission
 	if response.Status == api.StatusFinal {
 		response.ID = current.id
 		s.handleClaim(responded, response, leader)
@@ -44,6 +45,30 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 		return
 	}
 	failed := failure{status: Status(response.Status), reason: Reason(response.Reason), retryAfter: response.RetryAfter}
+	if failed.reason == ReasonFeeTooLow && s.findDefect(current) == "" {
+		go s.recheckFee(responded, failed)
+		return
+	}
+	s.handleRefusal(responded, failed)
+}
+
+// recheckFee handles a refusal after the client has asked for a change that raises the fee.
+func (s *submitter) recheckFee(responded *attempt, failed failure) {
+	client := s.client
+	_, _, _ = client.epochs.queries.Do(responded.target.url, func() (any, error) { // Without a transition, the refusal is false.
+		ctx, cancel := context.WithTimeout(client.lifetime, client.stragglerTimeout)
+		defer cancel()
+		return nil, client.fetchTransitions(ctx, responded.target, client.getLatestNetwork().Epoch+1)
+	})
+	s.mutex.Lock()
+	defer s.unlockAndDeliverResults()
+	if !responded.isClosed {
+		s.handleRefusal(responded, failed)
+	}
+}
+
+func (s *submitter) handleRefusal(responded *attempt, failed failure) {
+	current, target := responded.submission, responded.target
 	switch failed.reason {
 	case ReasonInvalidSignature, ReasonInvalidTransfer, ReasonInvalidRecipient, ReasonFeeTooLow:
 		if reason := s.findDefect(current); reason != "" {
@@ -74,7 +99,7 @@ func (s *submitter) findDefect(checked *submission) Reason {
 	switch {
 	case ValidateAddress(signed.Sender) != nil, !s.client.hasValidSignature(signed, checked.id):
 		return ReasonInvalidSignature
-	case signed.MaxFee < s.client.network.Parameters.TransferFee:
+	case signed.MaxFee < s.client.getLatestNetwork().Parameters.TransferFee:
 		return ReasonFeeTooLow
 	case ValidateAddress(signed.Recipient) != nil:
 		return ReasonInvalidRecipient

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -133,7 +134,7 @@ func newSubmitter(client *Client, config Config) *submitter {
 		hedgeBudget: newCopyBudget(), retryBudget: newCopyBudget(), entries: entrySelector{nodes: client.nodes},
 		routes: map[routeKey]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
 		expiryGroups: map[expiryClaimKey]*expiryGroup{}, provisionalGroups: map[claimKey]*provisionalGroup{},
-		validatorNodes: make([]*node, client.network.Validators.Len()), prefetchTimeout: defaultPrefetchTimeout,
+		validatorNodes: make([]*node, chain.MaxValidators), prefetchTimeout: defaultPrefetchTimeout,
 	}
 }
 

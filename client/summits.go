@@ -55,7 +55,10 @@ func (s *submitter) cacheInlineProofs(stream *submitStream, message *bulrushv1.S
 		return nil
 	}
 	for _, encoded := range message.GetCommitChains() {
-		commitChain, err := convert.DecodeCommitChain(encoded, s.client.network)
+		if err := s.client.followEpochs(s.client.lifetime, stream.target, encoded, 1); err != nil {
+			return err
+		}
+		commitChain, err := convert.DecodeCommitChain(encoded, s.client.getLatestNetwork())
 		if err != nil {
 			return markMalformed(err)
 		}

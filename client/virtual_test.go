@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
@@ -48,7 +49,9 @@ func streamVirtualBlocks(t *testing.T, to Height, timeout time.Duration, pageFun
 			return blockService{getLastHeight: getLastHeight}
 		}})
 	}
-	client := &Client{Inspector: &Inspector{nodes: nodes, lifetime: t.Context()}, skipProofs: true}
+	history, err := importNetwork(parseNetwork(t, rpctest.NewChain(t, "test")))
+	expectNoError(t, err)
+	client := &Client{Inspector: &Inspector{nodes: nodes, lifetime: t.Context()}, epochs: newEpochTracker(history, Anchor{}), skipProofs: true}
 	preferFirstNode(client)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()

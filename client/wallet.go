@@ -130,7 +130,7 @@ func (w *Wallet) signPayment(ctx context.Context, payment Payment, options Submi
 	_, _ = rand.Read(paymentID[:])                        // It never fails.
 	reference, _ := types.NewReference(payment.Reference) // Validate has checked it.
 	signed := Transfer{
-		Sender: sender, Recipient: payment.Recipient, Amount: payment.Amount, Reference: reference, MaxFee: network.Parameters.TransferFee,
+		Sender: sender, Recipient: payment.Recipient, Amount: payment.Amount, Reference: reference, MaxFee: w.client.getLatestNetwork().Parameters.TransferFee,
 		PaymentID: binary.BigEndian.Uint64(paymentID[:]), ExpiresAt: payment.computeExpiry(reading, w.client.getExpiryWindow()),
 	}
 	if err := signed.validateFields(); err != nil {

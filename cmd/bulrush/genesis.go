@@ -14,6 +14,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/cli"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 )
 
@@ -36,6 +37,7 @@ func newRegisterCommand() *cobra.Command {
 	name := addRequiredFlag(command, "name", "the validator's name")
 	address := addRequiredFlag(command, "address", "the host:port at which other validators reach this one")
 	weight := command.Flags().Uint64("weight", 1, "voting weight, as agreed with the coordinator")
+	operatorKey := command.Flags().String("operator-key", "", "the public key of a key file that you keep offline; it can rotate the validator's key, or leave")
 	exportPath := command.Flags().String("export", "", "your own export of the chain that this one replaces; the build then refuses an earlier one")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		key, err := keys.Load(*keyPath)
@@ -48,7 +50,13 @@ func newRegisterCommand() *cobra.Command {
 				return fmt.Errorf("--export: %w", err)
 			}
 		}
-		registration, err := genesis.SignRegistration(key, *chainName, genesis.Validator{Name: *name, Weight: chain.Weight(*weight), Address: *address}, exported)
+		validator := genesis.Validator{Name: *name, Weight: chain.Weight(*weight), Address: *address}
+		if command.Flags().Changed("operator-key") {
+			if validator.OperatorKey, err = cli.ParsePublicKey(*operatorKey); err != nil {
+				return fmt.Errorf("--operator-key: %w", err)
+			}
+		}
+		registration, err := genesis.SignRegistration(key, *chainName, validator, exported)
 		if err != nil {
 			return err
 		}
@@ -105,11 +113,23 @@ func newBuildCommand() *cobra.Command {
 	flags.Uint32Var(&parameters.ExpiryWindowSeconds, "expiry-window-seconds", parameters.ExpiryWindowSeconds, "the period before its expiry in which a transfer can execute")
 	flags.Uint32Var(&parameters.ReplayCapacity, "replay-capacity", parameters.ReplayCapacity, "limit on the executed transfers that have not expired yet")
 	flags.Uint64Var((*uint64)(&parameters.SnapshotInterval), "snapshot-interval", uint64(parameters.SnapshotInterval), "blocks between ledger snapshots")
+	flags.Uint32Var(&parameters.ChurnPercent, "churn-percent", uint32(parameters.GetChurnPercent()), "limit on the weight that joins, and on the weight that leaves, in one churn period")
+	flags.Uint32Var(&parameters.ChurnPeriodSeconds, "churn-period-seconds", uint32(parameters.GetChurnPeriodSeconds()), "the period of --churn-percent")
+	flags.Uint32Var(&parameters.TrustPeriodSeconds, "trust-period-seconds", uint32(parameters.GetTrustPeriodSeconds()), "the time for which a client trusts a validator set after it was last current")
+	governanceKeys := flags.StringSlice("governance-key", nil, "a public key that can sign changes of the validators and parameters; repeat it for each key")
+	governanceThreshold := flags.Int("governance-threshold", 0, "the number of governance keys that must sign a change (default: more than half)")
 	command.RunE = func(command *cobra.Command, registrationPaths []string) error {
 		// In a genesis file, 0 stands for the default.
 		if parameters.ExpiryWindowSeconds == 0 || parameters.ReplayCapacity == 0 {
 			return fmt.Errorf("--expiry-window-seconds is %d and --replay-capacity is %d, expected positive values",
 				parameters.ExpiryWindowSeconds, parameters.ReplayCapacity)
+		}
+		if parameters.ChurnPercent == 0 || parameters.ChurnPeriodSeconds == 0 || parameters.TrustPeriodSeconds == 0 {
+			return errors.New("--churn-percent, --churn-period-seconds and --trust-period-seconds must be positive")
+		}
+		governance, err := cli.ParseGovernance(*governanceKeys, *governanceThreshold)
+		if err != nil {
+			return fmt.Errorf("--governance-key: %w", err)
 		}
 		listFile, err := os.Open(*listPath)
 		if err != nil {
@@ -130,6 +150,7 @@ func newBuildCommand() *cobra.Command {
 		var unowned genesis.UnownedAddresses
 		path, output := filepath.Join(*directory, genesis.FileName), command.OutOrStdout()
 		document := genesis.New(*chainName, parameters, validators, genesis.AccountsSummary{})
+		document.Governance = governance
 		if list.Export != nil {
 			document.PredecessorChainID, document.PredecessorCommit = list.Export.ChainID, list.Export.GetCommit()
 			document.PredecessorSealRoot = list.Export.SealRoot
@@ -229,6 +250,10 @@ func printParameters(table io.Writer, document *genesis.Document) {
 		{"transfer_fee", parameters.TransferFee},
 		{"expiry_window_seconds", windowSeconds},
 		{"replay_capacity", fmt.Sprintf("%d (%d transfers/s at the longest expiry)", capacity, capacity/windowSeconds)},
+		{"churn_percent", parameters.GetChurnPercent()},
+		{"churn_period_seconds", parameters.GetChurnPeriodSeconds()},
+		{"trust_period_seconds", parameters.GetTrustPeriodSeconds()},
+		{"governance", document.Governance.Describe()},
 	} {
 		fmt.Fprintf(table, "%s\t%v\n", row.name, row.value)
 	}

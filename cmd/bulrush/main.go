@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "operator", "Operator commands:", newDevnetCommand(), newKeygenCommand(), newGenesisCommand(), newInitCommand(),
 		newCheckConfigCommand(), newStartCommand(), newExportCommand(), newDiscardCommand(), newRebuildCommand(),
 		newConfirmMoveCommand())
+	addGroup(root, "membership", "Membership commands:", cli.NewMembershipCommands()...)
 	addGroup(root, "client", "Client commands:", cli.NewClientCommands()...)
 	root.AddCommand(newVersionCommand())
 	requireDecimalIntegers(root)

@@ -49,7 +49,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) runCommand(arguments ...string) (string, error) {
 	root := &cobra.Command{Use: "bulrush", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(NewClientCommands()...)
+	root.AddCommand(append(NewClientCommands(), NewMembershipCommands()...)...)
 	var output bytes.Buffer
 	root.SetOut(&output)
 	root.SetArgs(arguments)

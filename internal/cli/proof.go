@@ -185,11 +185,10 @@ func newVerifyCommand() *cobra.Command {
 		if err := current.validateThreshold(); err != nil {
 			return err
 		}
-		genesisPath := current.trust.findGenesisPath()
-		if genesisPath == "" {
+		if current.trust.findGenesisPath() == "" {
 			return errors.New("--genesis or " + genesisVariable + " is required: the network's genesis.json")
 		}
-		network, err := client.LoadGenesis(genesisPath)
+		network, err := current.resolveNetwork(command.Context(), nil)
 		if err != nil {
 			return err
 		}

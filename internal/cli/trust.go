@@ -28,6 +28,7 @@ var errNoGenesis = errors.New("no trusted genesis: pass --genesis FILE or --chai
 type trustFlags struct {
 	genesisPath string
 	chainID     string
+	anchor      client.Anchor
 	// keyPath is the value of --key, if the command has that flag.
 	keyPath string
 	// isPinOptional lets a command that decides no payment use a remote node's genesis, with a warning.
@@ -36,6 +37,7 @@ type trustFlags struct {
 
 func (i *invocation) addGenesisFlag() {
 	i.command.Flags().StringVar(&i.trust.genesisPath, "genesis", "", "the trusted genesis.json (default $"+genesisVariable+")")
+	i.command.Flags().TextVar(&i.trust.anchor, "anchor", client.Anchor{}, "a later epoch to trust than the genesis, as bulrush governance list prints it")
 }
 
 func (i *invocation) addTrustFlags() {
@@ -72,9 +74,18 @@ func (t *trustFlags) findGenesisPath() string {
 
 func (t *trustFlags) isPinned() bool { return t.chainID != "" || t.findGenesisPath() != "" }
 
-// resolveNetwork returns the pinned genesis. Without a pin it accepts the genesis
-// of nodes on this machine only, because a node that chooses the genesis can prove anything.
+// resolveNetwork returns the result of resolveGenesis with the anchor of --anchor.
 func (i *invocation) resolveNetwork(ctx context.Context, inspector *client.Inspector) (*client.Network, error) {
+	network, err := i.resolveGenesis(ctx, inspector)
+	if err == nil {
+		network.Anchor = cmp.Or(i.trust.anchor, network.Anchor)
+	}
+	return network, err
+}
+
+// resolveGenesis returns the pinned genesis. Without a pin it accepts the genesis
+// of nodes on this machine only, because a node that chooses the genesis can prove anything.
+func (i *invocation) resolveGenesis(ctx context.Context, inspector *client.Inspector) (*client.Network, error) {
 	var chainID *client.Hash
 	if i.trust.chainID != "" {
 		chainID = new(client.Hash)

@@ -50,7 +50,7 @@ func (s *service) proveAccount(ctx context.Context, address chain.PublicKey) (ap
 		return api.Account{}, nil, err
 	}
 	state, err := accountproof.Verify(&block.Commit, address, accountProof.Encoded)
-	return proof.SummarizeAccount(s.network, address, &state), accountProof.Encoded, err
+	return proof.SummarizeAccount(s.getLatestNetwork(), address, &state), accountProof.Encoded, err
 }
 
 func (s *service) GetAccountProofs(

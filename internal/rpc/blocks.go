@@ -81,7 +81,7 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 		} else if err != nil {
 			return nil, convert.EncodeError(err)
 		}
-		response.Blocks = append(response.Blocks, convert.EncodeBlock(block, s.network))
+		response.Blocks = append(response.Blocks, convert.EncodeBlock(block, s.getLatestNetwork()))
 		entryCount += len(block.Entries)
 		outcomeCount += int(block.Commit.OutcomeCount)
 		if len(response.Blocks) == maxPageBlocks || entryCount >= maxPageEntries || outcomeCount >= maxPageOutcomes {
@@ -112,7 +112,7 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[bul
 		if err != nil {
 			return convert.EncodeError(err)
 		}
-		if err := sendMessage(ctx, stream, &bulrushv1.StreamBlocksResponse{Block: convert.EncodeBlock(block, s.network)}); err != nil {
+		if err := sendMessage(ctx, stream, &bulrushv1.StreamBlocksResponse{Block: convert.EncodeBlock(block, s.getLatestNetwork())}); err != nil {
 			return err
 		}
 	}

@@ -45,6 +45,7 @@ const (
 // Config configures a Handler.
 type Config struct {
 	Backend api.Backend
+	// Network is the genesis. Backend has the later epochs.
 	Network *chain.Network
 	Limits  Limits
 	// Scheduler limits the CPU time of all calls. If it is nil, they have no such limit.

@@ -72,7 +72,7 @@ func (s *service) readHistoryPage(
 			}
 			treeHeight, entry.Path = entry.Height, tree.GetPath(int(entry.Index))
 		}
-		response.Entries = append(response.Entries, convert.EncodeHistoryEntry(&entry, s.network))
+		response.Entries = append(response.Entries, convert.EncodeHistoryEntry(&entry, s.getLatestNetwork()))
 	}
 	return response, nil
 }

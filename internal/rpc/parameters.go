@@ -35,7 +35,7 @@ func (s *service) GetTransferParameters(
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}
-	commit, parameters := latest.GetSignedCommit(), &s.network.Parameters
+	commit, parameters := latest.GetSignedCommit(), &s.getLatestNetwork().Parameters
 	response := &bulrushv1.GetTransferParametersResponse{
 		ChainId: s.network.ChainID.String(), AddressPrefix: types.DeriveAddressPrefix(s.network.ChainID),
 		Height: uint64(commit.Height), BlockTimeMs: uint64(commit.Time), ExpiresAt: s.getDefaultExpiry(commit),

@@ -68,7 +68,7 @@ func (s *service) GetProof(ctx context.Context, request *connect.Request[bulrush
 		Time: block.Commit.Time, Path: result.Inclusion.Path,
 	}
 	return connect.NewResponse(&bulrushv1.GetProofResponse{
-		Entry: convert.EncodeHistoryEntry(&entry, s.network), CommitChain: convert.EncodeCommitChain(commitChain),
+		Entry: convert.EncodeHistoryEntry(&entry, s.getLatestNetwork()), CommitChain: convert.EncodeCommitChain(commitChain),
 	}), nil
 }
 

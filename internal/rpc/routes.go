@@ -37,7 +37,8 @@ func classifyPath(path string) route {
 		bulrushv1connect.BulrushServiceLookupTransferProcedure, bulrushv1connect.BulrushServiceGetProofProcedure,
 		bulrushv1connect.BulrushServiceGetGenesisProcedure, bulrushv1connect.BulrushServiceRequestFundsProcedure,
 		bulrushv1connect.BulrushServiceListPeersProcedure, bulrushv1connect.BulrushServiceGetExpiryProofsProcedure,
-		bulrushv1connect.BulrushServiceGetTransferParametersProcedure, "/", "/transfer":
+		bulrushv1connect.BulrushServiceListTransitionsProcedure, bulrushv1connect.BulrushServiceSubmitChangeProcedure,
+		bulrushv1connect.BulrushServiceListValidatorsProcedure, bulrushv1connect.BulrushServiceGetTransferParametersProcedure, "/", "/transfer":
 		return route{class: quota.ClassQuery}
 	case "/" + grpcreflect.ReflectV1ServiceName + "/ServerReflectionInfo",
 		"/" + grpcreflect.ReflectV1AlphaServiceName + "/ServerReflectionInfo":

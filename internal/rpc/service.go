@@ -18,7 +18,8 @@ import (
 
 // service implements the methods of the protobuf service.
 type service struct {
-	backend  api.Backend
+	backend api.Backend
+	// network is the genesis, for the values that no change affects.
 	network  *chain.Network
 	counters *counters
 	faucet   *faucet
@@ -81,7 +82,7 @@ func (s *service) ListEvidence(context.Context, *connect.Request[bulrushv1.ListE
 	for _, evidence := range s.backend.ListEvidence() {
 		index := evidence.GetValidator()
 		response.Evidence = append(response.Evidence, &bulrushv1.Evidence{
-			Validator: s.network.Validators.Keys[index].String(), ValidatorIndex: uint32(index), Era: uint64(evidence.GetEra()), Record: evidence.Append(nil),
+			Validator: evidence.GetKey(s.getLatestNetwork()).String(), ValidatorIndex: uint32(index), Era: uint64(evidence.GetEra()), Record: evidence.Append(nil),
 		})
 	}
 	return connect.NewResponse(response), nil

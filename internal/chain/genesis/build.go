@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
@@ -23,7 +24,7 @@ func Build(path, chainName string, parameters chain.Parameters, validators []Val
 	return BuildDocument(path, New(chainName, parameters, validators, AccountsSummary{}), accounts)
 }
 
-// BuildDocument is Build for a document, whose Accounts and Salt it sets.
+// BuildDocument is Build for a document, whose Accounts, Salt and CreatedAt it sets.
 func BuildDocument(path string, document *Document, accounts AccountSequence) (*Document, error) {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(err, fmt.Errorf("%s already exists", path))
@@ -37,6 +38,7 @@ func BuildDocument(path string, document *Document, accounts AccountSequence) (*
 		return nil, err
 	}
 	_, _ = rand.Read(document.Salt[:]) // Read never returns an error.
+	document.CreatedAt = uint32(time.Now().Unix())
 	accountsPath := GetAccountsPath(path)
 	if document.Accounts, err = WriteAccounts(accountsPath, accounts); err != nil {
 		return nil, err

@@ -62,6 +62,8 @@ type Document struct {
 	PredecessorSealRoot chain.Hash `json:"predecessor_seal_root,omitzero"`
 	// Salt is random, so that two builds never have the same chain id. It is zero in a genesis of an earlier release.
 	Salt chain.Hash `json:"salt,omitzero"`
+	// CreatedAt, in Unix seconds, begins the trust period of the genesis. It is zero in a genesis of an earlier release.
+	CreatedAt uint32 `json:"created_at,omitempty"`
 }
 
 // An optional field follows its tag in the preimage of the chain id, unless it is zero. Lower tags belong to the parameters.
@@ -71,6 +73,7 @@ const (
 	predecessorSealRootTag
 	governanceTag
 	operatorKeyTag
+	createdAtTag
 )
 
 // New returns a document of the current format version. BuildNetwork and Save validate it.
@@ -134,6 +137,7 @@ func (d *Document) BuildNetwork() (*chain.Network, error) {
 		return nil, err
 	}
 	network := &chain.Network{ChainID: d.computeChainID(), Validators: validators, Parameters: d.Parameters, PredecessorChainID: d.PredecessorChainID}
+	network.StartTime = 1000 * chain.Timestamp(d.CreatedAt)
 	members := make([]membership.Member, len(d.Validators))
 	for index, validator := range d.Validators {
 		members[index] = membership.Member{Name: validator.Name, OperatorKey: validator.OperatorKey, Address: validator.Address}
@@ -270,6 +274,9 @@ func (d *Document) computeChainID() chain.Hash {
 		if validator.OperatorKey != (chain.PublicKey{}) {
 			content = append(binary.BigEndian.AppendUint16(append(content, operatorKeyTag), uint16(index)), validator.OperatorKey[:]...)
 		}
+	}
+	if d.CreatedAt != 0 {
+		content = binary.BigEndian.AppendUint32(append(content, createdAtTag), d.CreatedAt)
 	}
 	return chain.HashParts(chain.DomainGenesis, content)
 }

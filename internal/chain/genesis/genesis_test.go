@@ -57,8 +57,8 @@ func readListText(text string) ([]Account, error) {
 
 func TestChainIDCoversEverythingButAddresses(t *testing.T) {
 	path, original := buildTestGenesis(t)
-	// A genesis of an earlier release has no salt.
-	original.Salt = chain.Hash{}
+	// A genesis of an earlier release has no salt and no time.
+	original.Salt, original.CreatedAt = chain.Hash{}, 0
 	if err := original.Save(path); err != nil {
 		t.Fatal(err)
 	}
@@ -68,7 +68,13 @@ func TestChainIDCoversEverythingButAddresses(t *testing.T) {
 		t.Fatalf("network is %v with error %v, expected chain id %s", network, err, expectedID)
 	}
 	for name, change := range map[string]func(*Document){
-		"address":         func(d *Document) { d.Validators[0].Address = "other:1" },
+		"address":      func(d *Document) { d.Validators[0].Address = "other:1" },
+		"time":         func(d *Document) { d.CreatedAt = 1 },
+		"churn":        func(d *Document) { d.Parameters.ChurnPercent = 20 },
+		"operator key": func(d *Document) { d.Validators[0].OperatorKey = d.Validators[1].Key },
+		"governance": func(d *Document) {
+			d.Governance.Threshold, d.Governance.Keys = 1, []chain.PublicKey{d.Validators[1].Key}
+		},
 		"chain name":      func(d *Document) { d.ChainName = "other" },
 		"name":            func(d *Document) { d.Validators[0].Name = "other" },
 		"key":             func(d *Document) { d.Validators[0].Key = keys.Generate().GetPublicKey() },

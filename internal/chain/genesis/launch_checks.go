@@ -6,8 +6,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
-// minFaultTolerantCount is the least number of validators among which each can have under a third of the weight.
-const minFaultTolerantCount = 4
+// MinFaultTolerantCount is the least number of validators among which each can have under a third of the weight.
+const MinFaultTolerantCount = 4
 
 // ListHeavyValidators describes each validator with a third of the weight or more.
 // isAvoidable is false if there are too few validators to do without one.
@@ -27,7 +27,7 @@ func (d *Document) ListHeavyValidators() (descriptions []string, isAvoidable boo
 		descriptions = append(descriptions, fmt.Sprintf("%s holds a third of the weight or more (%d of %d), so %s",
 			validator.Name, validator.Weight, set.TotalWeight, effect))
 	}
-	return descriptions, len(d.Validators) >= minFaultTolerantCount, nil
+	return descriptions, len(d.Validators) >= MinFaultTolerantCount, nil
 }
 
 // CheckSupply fails if the minimum balance or the fee exceeds what supply can pay.

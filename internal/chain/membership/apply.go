@@ -2,9 +2,9 @@ package membership
 
 import (
 	"slices"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // Context describes the block that carries the changes.
@@ -65,8 +65,9 @@ func (d *draft) cloneDraft() *draft {
 	return &clone
 }
 
-func formatSeconds(seconds uint64) string {
-	return time.UnixMilli(int64(min(seconds, 1<<38)) * 1000).UTC().Format("2006-01-02T15:04:05Z")
+// FormatSeconds returns a time in Unix seconds in RFC 3339. It shows any time after the year 9999 as the end of that year.
+func FormatSeconds(seconds uint64) string {
+	return chain.Timestamp(1000 * min(seconds, types.MaxTimestamp.ToSeconds())).ToTime().Format("2006-01-02T15:04:05Z")
 }
 
 func (d *draft) applyChanges(changes []*Change) (*State, error) {
@@ -94,7 +95,7 @@ func (d *draft) applyChange(change *Change) error {
 		return err
 	}
 	if now := d.context.Time.ToSeconds(); now > change.ExpiresAt {
-		return refuse(CauseExpired, "it expired at %s, and the block time is %s", formatSeconds(change.ExpiresAt), formatSeconds(now))
+		return refuse(CauseExpired, "it expired at %s, and the block time is %s", FormatSeconds(change.ExpiresAt), FormatSeconds(now))
 	}
 	previousMembers := slices.Clone(d.Members)
 	for index := range change.Actions {

@@ -93,7 +93,7 @@ func (d *draft) checkOperatorAuthority(change *Change) error {
 		return refuse(CauseConflict, "validator %s is banned, so only %s changes its keys", member.Name, ReinstateValidator)
 	}
 	if d.context.Time.ToSeconds() < member.nextOperatorTime {
-		return refuse(CauseChurnLimit, "validator %s can rotate its key again at %s", member.Name, formatSeconds(member.nextOperatorTime))
+		return refuse(CauseChurnLimit, "validator %s can rotate its key again at %s", member.Name, FormatSeconds(member.nextOperatorTime))
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func (b *churnBudget) spendChurn(usage churn, members []Member, now uint64, para
 	b.added, b.removed = b.added+usage.added, b.removed+usage.removed
 	if !isExempt && (usage.added > 0 && b.added > b.limit || usage.removed > 0 && b.removed > b.limit) {
 		return refuse(CauseChurnLimit, "weight %d would join and %d would leave in the period that ends at %s, but churn_percent %d allows %d of each",
-			b.added, b.removed, formatSeconds(b.periodEnd), parameters.GetChurnPercent(), b.limit)
+			b.added, b.removed, FormatSeconds(b.periodEnd), parameters.GetChurnPercent(), b.limit)
 	}
 	return nil
 }

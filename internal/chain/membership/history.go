@@ -22,6 +22,9 @@ func (e *UnknownEpochError) Error() string {
 	return fmt.Sprintf("the transition to epoch %d is missing", e.Epoch)
 }
 
+// Unwrap returns chain.ErrInvalid, since a proof must come with its transitions.
+func (e *UnknownEpochError) Unwrap() error { return chain.ErrInvalid }
+
 // Entry is one verified epoch. It is immutable.
 type Entry struct {
 	Network *chain.Network
@@ -187,7 +190,7 @@ func (h *History) GetThresholdLimit(epoch chain.Epoch) chain.Percent {
 }
 
 // FindSigners returns the network whose validators may sign commit in era. It fails with an *UnknownEpochError if
-// a transition is missing, which includes the one that commit announces.
+// the transition to that epoch is missing. The proof of an epoch's last block can precede the transition that it announces.
 func (h *History) FindSigners(commit *chain.Commit, era chain.Era) (*chain.Network, error) {
 	entries, epoch := h.ListEntries(), commit.Epoch
 	if required := max(epoch, h.anchor.Epoch); uint64(required) >= uint64(len(entries)) {
@@ -195,7 +198,7 @@ func (h *History) FindSigners(commit *chain.Commit, era chain.Era) (*chain.Netwo
 	}
 	network, err := entries[len(entries)-1].Network.FindSigners(commit, era)
 	if errors.Is(err, chain.ErrLaterEpoch) {
-		return nil, &UnknownEpochError{epoch + 1}
+		return entries[epoch].Network, nil
 	}
 	return network, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
@@ -21,6 +22,12 @@ const (
 	eraRounds        = 32
 	snapshotInterval = 64
 	diskCap          = 1 << 30
+	// A devnet allows any change of its validators once a second.
+	churnPercent, churnPeriodSeconds = 100, 1
+
+	governanceKeyCount, governanceThreshold = 3, 2
+	// keysDirectory holds the governance keys and the operator keys, which a real network keeps offline.
+	keysDirectory = "governance"
 
 	accountCount   = 8
 	accountBalance = 1_000_000_000_000
@@ -64,11 +71,22 @@ func generateNetwork(directory string, validatorCount, requestedPort int) error 
 	for index := range validators {
 		nodeKeys[index] = keys.Generate()
 		validators[index] = genesis.Validator{Name: getValidatorName(index), Key: nodeKeys[index].GetPublicKey(), Weight: 1, Address: formatAddress(basePort + index*portsPerNode)}
+		if validators[index].OperatorKey, err = generateOfflineKey(directory, "operator-"+strconv.Itoa(index)); err != nil {
+			return err
+		}
 	}
 	parameters := chain.GetDefaultParameters()
 	parameters.EraRounds, parameters.SnapshotInterval = eraRounds, snapshotInterval
+	parameters.ChurnPercent, parameters.ChurnPeriodSeconds = churnPercent, churnPeriodSeconds
+	document := genesis.New(chainName, parameters, validators, genesis.AccountsSummary{})
+	document.Governance = membership.Governance{Threshold: governanceThreshold, Keys: make([]chain.PublicKey, governanceKeyCount)}
+	for index := range document.Governance.Keys {
+		if document.Governance.Keys[index], err = generateOfflineKey(directory, "governance-"+strconv.Itoa(index)); err != nil {
+			return err
+		}
+	}
 	stagedPath := filepath.Join(directory, stagingDirectory, genesis.FileName)
-	if _, err := genesis.Build(stagedPath, chainName, parameters, validators, genesis.StreamAccounts(accounts)); err != nil {
+	if _, err := genesis.BuildDocument(stagedPath, document, genesis.StreamAccounts(accounts)); err != nil {
 		return err
 	}
 	for index, name := range listNodeNames(validatorCount) {
@@ -96,6 +114,14 @@ func listNodeNames(validatorCount int) (names []string) {
 		names = append(names, getValidatorName(index))
 	}
 	return append(names, archiveName)
+}
+
+func generateOfflineKey(directory, name string) (chain.PublicKey, error) {
+	if err := os.MkdirAll(filepath.Join(directory, keysDirectory), 0o700); err != nil {
+		return chain.PublicKey{}, err
+	}
+	key := keys.Generate()
+	return key.GetPublicKey(), key.Save(filepath.Join(directory, keysDirectory, name+".key"))
 }
 
 func generateAccounts(directory string) (accounts []genesis.Account, err error) {

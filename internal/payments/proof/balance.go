@@ -70,7 +70,7 @@ func (b *Balance) Verify(network *chain.Network, commits map[chain.Height]*chain
 	account := statement.Opening
 	for _, entry := range b.Entries {
 		if b.Opening.Height < entry.Height && entry.Height <= b.Closing.Height {
-			applyEntry(&account, b.Address, &entry, network.Parameters.TransferFee)
+			applyEntry(&account, b.Address, &entry, GetTransferFee(network, &entry))
 			statement.Entries, statement.Balances = append(statement.Entries, entry), append(statement.Balances, account.Balance)
 		}
 	}
@@ -115,7 +115,7 @@ func (b *Balance) deriveState(
 		return earlier, fmt.Errorf("%w: block %d is not the last one at the time %d", chain.ErrInvalid, cutoff.Height, cutoff.Time)
 	}
 	for index := 0; index < len(b.Entries) && b.Entries[index].Height <= cutoff.Height; index++ {
-		applyEntry(&account, b.Address, &b.Entries[index], network.Parameters.TransferFee)
+		applyEntry(&account, b.Address, &b.Entries[index], GetTransferFee(network, &b.Entries[index]))
 	}
 	account.Exists = account.Exists || (b.Address == transfer.TreasuryAddress && cutoff.Height != 0)
 	return account, nil
@@ -123,7 +123,7 @@ func (b *Balance) deriveState(
 
 // SummarizeAccount returns the proved state of address with its locked balance.
 func SummarizeAccount(network *chain.Network, address chain.PublicKey, state *accountproof.Account) api.Account {
-	spendable := transfer.ComputeSpendable(&network.Parameters, &address, state.IsGenesisAccount, state.Balance)
+	spendable := transfer.ComputeSpendable(&network.FindByHeight(state.Height+1).Parameters, &address, state.IsGenesisAccount, state.Balance)
 	return api.Account{
 		Exists: state.Exists, Balance: state.Balance, LockedBalance: state.Balance - spendable,
 		EntryCount: state.EntryCount, Height: state.Height, Time: state.Time,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -18,6 +19,7 @@ type balanceFile struct {
 	EarlierState stateFields     `json:"earlier_state,omitzero"`
 	State        stateFields     `json:"state"`
 	CommitChains []chainFields   `json:"commit_chains"`
+	transitionFields
 }
 
 type cutoffFields struct {
@@ -49,10 +51,10 @@ type entryFields struct {
 }
 
 // EncodeFile returns the contents of a proof file. statement is the result of Verify, and commitChains cover the heights of ListHeights.
-func (b *Balance) EncodeFile(chainID chain.Hash, statement *Statement, commitChains []*api.CommitChain) ([]byte, error) {
+func (b *Balance) EncodeFile(history *membership.History, statement *Statement, commitChains []*api.CommitChain) ([]byte, error) {
 	file := balanceFile{
-		fileHeader: fileHeader{BalanceFileVersion, chainID}, Address: b.Address, Closing: cutoffFields{b.Closing, statement.Closing.Balance},
-		EarlierState: buildStateFields(b.EarlierState), State: buildStateFields(b.State),
+		fileHeader: fileHeader{BalanceFileVersion, history.GetGenesis().ChainID}, Address: b.Address, Closing: cutoffFields{b.Closing, statement.Closing.Balance},
+		EarlierState: buildStateFields(b.EarlierState), State: buildStateFields(b.State), transitionFields: buildTransitionFields(history),
 	}
 	if b.Opening != nil {
 		file.Opening = &cutoffFields{*b.Opening, statement.Opening.Balance}
@@ -68,16 +70,16 @@ func (b *Balance) EncodeFile(chainID chain.Hash, statement *Statement, commitCha
 	return encodeFile(&file)
 }
 
-// VerifyBalanceFile returns the proof in a file of network, what it shows, and the
+// VerifyBalanceFile returns the proof in a file of the chain of history, what it shows, and the
 // lowest threshold of its commit chains, which is at least minimumThreshold.
 func VerifyBalanceFile(
-	contents []byte, network *chain.Network, verifier chain.Verifier, minimumThreshold chain.Percent,
+	contents []byte, history *membership.History, minimumThreshold chain.Percent,
 ) (*Balance, *Statement, chain.Percent, error) {
 	var file balanceFile
-	if err := decodeFile(contents, &file, network, BalanceFileVersion); err != nil {
+	if err := decodeFile(contents, &file, history, BalanceFileVersion); err != nil {
 		return nil, nil, 0, err
 	}
-	commits, threshold, err := verifyChainFields(file.CommitChains, network, verifier, minimumThreshold)
+	commits, threshold, err := verifyChainFields(file.CommitChains, history, minimumThreshold)
 	if err != nil {
 		return nil, nil, 0, err
 	}
@@ -85,7 +87,7 @@ func VerifyBalanceFile(
 	if err != nil {
 		return nil, nil, 0, err
 	}
-	statement, err := balance.Verify(network, commits)
+	statement, err := balance.Verify(history.GetLatest().Network, commits)
 	switch {
 	case err != nil:
 	case file.Closing.Balance != statement.Closing.Balance:
@@ -120,15 +122,15 @@ func (f *balanceFile) decodeBalance() (*Balance, error) {
 
 // verifyChainFields returns the commits of all chains and their lowest threshold.
 func verifyChainFields(
-	chains []chainFields, network *chain.Network, verifier chain.Verifier, minimumThreshold chain.Percent,
+	chains []chainFields, history *membership.History, minimumThreshold chain.Percent,
 ) (map[chain.Height]*chain.Commit, chain.Percent, error) {
 	commits, lowest := map[chain.Height]*chain.Commit{}, chain.MaxThreshold
 	for _, fields := range chains {
-		commitChain, err := fields.decodeChain(network)
+		commitChain, err := fields.decodeChain(history.GetLatest().Network)
 		if err != nil {
 			return nil, 0, err
 		}
-		threshold, err := VerifyCommitChain(network, verifier, commitChain, minimumThreshold)
+		threshold, err := VerifyCommitChain(history, commitChain, minimumThreshold)
 		if err != nil {
 			return nil, 0, err
 		}

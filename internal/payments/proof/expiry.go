@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -20,17 +21,18 @@ type Expiry struct {
 
 // Verify checks every link and returns the threshold that the proof reaches,
 // which is at least minimumThreshold. Errors wrap chain.ErrInvalid.
-func (e *Expiry) Verify(network *chain.Network, verifier chain.Verifier, minimumThreshold chain.Percent) (chain.Percent, error) {
+func (e *Expiry) Verify(history *membership.History, minimumThreshold chain.Percent) (chain.Percent, error) {
 	if e.Chain.Certificate == nil && e.Chain.Summit == nil {
 		return 0, fmt.Errorf("%w: proof has no certificate and no summit proof", chain.ErrInvalid)
 	}
-	if err := VerifyExpiry(network.ChainID, GetFirstCommit(&e.Chain), &e.Transfer, e.Absence); err != nil {
+	chainID := history.GetGenesis().ChainID
+	if err := VerifyExpiry(chainID, GetFirstCommit(&e.Chain), &e.Transfer, e.Absence); err != nil {
 		return 0, err
 	}
-	if id := e.Transfer.ComputeID(network.ChainID); !verifier.VerifyAll([]chain.SignatureCheck{e.Transfer.GetSignatureCheck(id)}) {
+	if id := e.Transfer.ComputeID(chainID); !history.GetVerifier().VerifyAll([]chain.SignatureCheck{e.Transfer.GetSignatureCheck(id)}) {
 		return 0, fmt.Errorf("%w: the sender has not signed transfer %s, so its absence says nothing about a payment", chain.ErrInvalid, id)
 	}
-	return VerifyCommitChain(network, verifier, &e.Chain, minimumThreshold)
+	return VerifyCommitChain(history, &e.Chain, minimumThreshold)
 }
 
 // VerifyExpiry checks that commit, which the caller has proved final, seals expired as never ordered.

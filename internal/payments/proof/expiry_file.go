@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
@@ -16,22 +17,25 @@ type expiryFile struct {
 	Signature   chain.Signature `json:"signature"`
 	ExpiryProof HexBytes        `json:"expiry_proof"`
 	chainFields
+	transitionFields
 }
 
 // EncodeFile returns the contents of a proof file.
-func (e *Expiry) EncodeFile(chainID chain.Hash) ([]byte, error) {
+func (e *Expiry) EncodeFile(chainID chain.Hash, history *membership.History) ([]byte, error) {
 	return encodeFile(&expiryFile{
 		fileHeader{ExpiryFileVersion, chainID}, e.Transfer.ComputeID(chainID), buildTransferFields(&e.Transfer),
-		e.Transfer.Signature, e.Absence.Append(nil), buildChainFields(&e.Chain),
+		e.Transfer.Signature, e.Absence.Append(nil), buildChainFields(&e.Chain), buildTransitionFields(history),
 	})
 }
 
-// DecodeExpiryFile parses the proof file of an expired transfer of network. The caller must Verify the proof.
-func DecodeExpiryFile(contents []byte, network *chain.Network) (*Expiry, error) {
+// DecodeExpiryFile parses the proof file of an expired transfer of the chain of history, to which it adds the
+// file's transitions. The caller must Verify the proof.
+func DecodeExpiryFile(contents []byte, history *membership.History) (*Expiry, error) {
 	var file expiryFile
-	if err := decodeFile(contents, &file, network, ExpiryFileVersion); err != nil {
+	if err := decodeFile(contents, &file, history, ExpiryFileVersion); err != nil {
 		return nil, err
 	}
+	network := history.GetLatest().Network
 	commitChain, chainErr := file.decodeChain(network)
 	expired, transferErr := file.Transfer.decodeTransfer()
 	absence, absenceErr := transfer.DecodeAbsence(file.ExpiryProof)

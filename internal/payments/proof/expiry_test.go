@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -42,7 +41,7 @@ func TestEveryLinkOfAnExpiryIsVerified(t *testing.T) {
 		changed := proof.Expiry{Transfer: expired, Chain: api.CommitChain{Certificate: ledger.Certify(commit, 4)}}
 		changed.Absence, _ = seal.ProveAbsence(expired.GetKey(expired.ComputeID(chainID)))
 		change(&changed)
-		if _, err := changed.Verify(ledger.Network, sigverify.New(), 1); (name == "" && err != nil) || (name != "" && !errors.Is(err, chain.ErrInvalid)) {
+		if _, err := changed.Verify(newHistory(ledger.Network), 1); (name == "" && err != nil) || (name != "" && !errors.Is(err, chain.ErrInvalid)) {
 			t.Errorf("case %q: error is %v", name, err)
 		}
 	}

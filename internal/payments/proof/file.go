@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
@@ -45,6 +46,7 @@ type proofFile struct {
 	Index    uint32           `json:"index"`
 	Path     []chain.Hash     `json:"path"`
 	chainFields
+	transitionFields
 }
 
 func (f *proofFile) getExpectedVersion() int {
@@ -52,6 +54,25 @@ func (f *proofFile) getExpectedVersion() int {
 		return summitFileVersion
 	}
 	return certificateFileVersion
+}
+
+// transitionFields lead from the genesis to the latest epoch that the writer of the file knew.
+type transitionFields struct {
+	Transitions []HexBytes `json:"transitions,omitempty"`
+}
+
+func buildTransitionFields(history *membership.History) (fields transitionFields) {
+	for _, encoded := range history.EncodeTransitions(1, MaxFileSize) {
+		fields.Transitions = append(fields.Transitions, encoded)
+	}
+	return fields
+}
+
+func (f *transitionFields) listTransitions() (encoded [][]byte) {
+	for _, transition := range f.Transitions {
+		encoded = append(encoded, transition)
+	}
+	return encoded
 }
 
 type chainFields struct {
@@ -153,8 +174,9 @@ func IsFile(contents []byte) bool {
 		len(signatures.Certificate)+len(signatures.SummitProof)+len(signatures.CommitChains) > 0
 }
 
-// decodeFile parses a proof file of network that has one of versions.
-func decodeFile(contents []byte, file any, network *chain.Network, versions ...int) error {
+// decodeFile parses a proof file that has one of versions, and adds its transitions to history.
+func decodeFile(contents []byte, file interface{ listTransitions() [][]byte }, history *membership.History, versions ...int) error {
+	network := history.GetGenesis()
 	switch header, err := parseHeader(contents); {
 	case err != nil:
 		return err
@@ -166,29 +188,30 @@ func decodeFile(contents []byte, file any, network *chain.Network, versions ...i
 	if err := fileio.DecodeJSON(trimByteOrderMark(contents), file); err != nil {
 		return fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
 	}
-	return nil
+	return history.AddEncodedTransitions(1, file.listTransitions())
 }
 
 // EncodeFile returns the contents of a proof file.
-func (p *Proof) EncodeFile(chainID chain.Hash) ([]byte, error) {
+func (p *Proof) EncodeFile(chainID chain.Hash, history *membership.History) ([]byte, error) {
 	file := proofFile{
 		ID: p.ID, Transfer: buildTransferFields(p.Transfer), Outcome: p.Outcome, Height: p.Height, Index: p.Index,
-		Path: append([]chain.Hash{}, p.Path...), chainFields: buildChainFields(&p.Chain),
+		Path: append([]chain.Hash{}, p.Path...), chainFields: buildChainFields(&p.Chain), transitionFields: buildTransitionFields(history),
 	}
 	file.fileHeader = fileHeader{file.getExpectedVersion(), chainID}
 	return encodeFile(&file)
 }
 
-// DecodeFile parses the proof file of a final transfer of network. The caller must Verify the proof.
-func DecodeFile(contents []byte, network *chain.Network) (*Proof, error) {
+// DecodeFile parses the proof file of a final transfer of the chain of history, to which it adds the
+// file's transitions. The caller must Verify the proof.
+func DecodeFile(contents []byte, history *membership.History) (*Proof, error) {
 	var file proofFile
-	if err := decodeFile(contents, &file, network, certificateFileVersion, summitFileVersion); err != nil {
+	if err := decodeFile(contents, &file, history, certificateFileVersion, summitFileVersion); err != nil {
 		return nil, err
 	}
 	if file.Version != file.getExpectedVersion() {
 		return nil, fmt.Errorf("proof file has version %d, expected %d", file.Version, file.getExpectedVersion())
 	}
-	commitChain, chainErr := file.decodeChain(network)
+	commitChain, chainErr := file.decodeChain(history.GetLatest().Network)
 	signed, transferErr := file.Transfer.decodeTransfer()
 	if err := errors.Join(chainErr, transferErr); err != nil {
 		return nil, err

@@ -34,20 +34,20 @@ func VerifyDeposit(chainID chain.Hash, commit *chain.Commit, recipients map[chai
 	return cmp.Or(VerifyEntry(chainID, &entry.Entry), VerifyInclusion(commit, entry.ID, entry.Outcome, entry.Position, entry.Path))
 }
 
-// GetFee returns what the sender of each transfer in the block of commit has paid.
+// GetFee returns what the sender of each transfer in the block of commit has paid. network is the block's epoch or a later one.
 func GetFee(network *chain.Network, commit *chain.Commit) uint64 {
 	if !commit.IsExtended {
 		return 0
 	}
-	return network.Parameters.TransferFee
+	return network.FindByHeight(commit.Height).Parameters.TransferFee
 }
 
-// GetTransferFee is GetFee for an ordered transfer, whose format shows the rules of its block. It returns 0 for nil.
-func GetTransferFee(network *chain.Network, ordered *transfer.Transfer) uint64 {
-	if ordered == nil || ordered.HasNonce() {
+// GetTransferFee is GetFee for entry, whose transfer shows the rules of its block. It returns 0 without a transfer.
+func GetTransferFee(network *chain.Network, entry *api.HistoryEntry) uint64 {
+	if entry.Transfer == nil || entry.Transfer.HasNonce() {
 		return 0
 	}
-	return network.Parameters.TransferFee
+	return network.FindByHeight(entry.Height).Parameters.TransferFee
 }
 
 // BuildFeeEntry returns the treasury's entry for the fees of the block of commit, if it has any. The entry follows the block's transfers.

@@ -1,4 +1,4 @@
-// Package proof verifies finalized data against the genesis alone.
+// Package proof verifies finalized data against the genesis and the transitions of a membership.History.
 //
 // A transfer proof has three links:
 //
@@ -14,6 +14,7 @@ import (
 	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -30,8 +31,8 @@ type Proof struct {
 
 // Verify checks every link and returns the threshold that the proof reaches,
 // which is at least minimumThreshold. Errors wrap chain.ErrInvalid.
-func (p *Proof) Verify(network *chain.Network, verifier chain.Verifier, minimumThreshold chain.Percent) (chain.Percent, error) {
-	if err := VerifyEntry(network.ChainID, &p.Entry); err != nil {
+func (p *Proof) Verify(history *membership.History, minimumThreshold chain.Percent) (chain.Percent, error) {
+	if err := VerifyEntry(history.GetGenesis().ChainID, &p.Entry); err != nil {
 		return 0, err
 	}
 	if p.Chain.Certificate == nil && p.Chain.Summit == nil {
@@ -40,7 +41,7 @@ func (p *Proof) Verify(network *chain.Network, verifier chain.Verifier, minimumT
 	if err := VerifyInclusion(GetFirstCommit(&p.Chain), p.ID, p.Outcome, p.Position, p.Path); err != nil {
 		return 0, err
 	}
-	return VerifyCommitChain(network, verifier, &p.Chain, minimumThreshold)
+	return VerifyCommitChain(history, &p.Chain, minimumThreshold)
 }
 
 // GetFirstCommit returns the lowest commit of commitChain.
@@ -53,15 +54,20 @@ func GetFirstCommit(commitChain *api.CommitChain) *chain.Commit {
 
 // VerifyCommitChain checks the links and the signatures of commitChain and
 // returns its threshold, which is at least minimumThreshold.
-func VerifyCommitChain(network *chain.Network, verifier chain.Verifier, commitChain *api.CommitChain, minimumThreshold chain.Percent) (chain.Percent, error) {
+func VerifyCommitChain(history *membership.History, commitChain *api.CommitChain, minimumThreshold chain.Percent) (chain.Percent, error) {
 	if err := VerifyLinks(commitChain.Commits, commitChain.GetSignedCommit()); err != nil {
 		return 0, err
 	}
-	verifySignatures := commitChain.Certificate.Verify
+	var threshold chain.Percent
+	var err error
 	if commitChain.Summit != nil {
-		verifySignatures = commitChain.Summit.Verify
+		threshold, err = history.VerifySummit(commitChain.Summit)
+	} else {
+		threshold, err = history.VerifyCertificate(commitChain.Certificate)
 	}
-	threshold, err := verifySignatures(network, verifier)
+	if err == nil {
+		err = history.CheckThreshold(commitChain.GetSignedCommit().Epoch, minimumThreshold)
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -38,7 +39,7 @@ func buildProofOnChain(tb testing.TB, chainName string, amount uint64) (*rpctest
 	built := &proof.Proof{
 		Entry: api.Entry{ID: result.ID, Outcome: result.Outcome, Transfer: &signed}, Position: api.Position{Height: 1, Index: 1}, Path: result.Inclusion.Path, Chain: *commitChain,
 	}
-	contents, encodeErr := built.EncodeFile(ledger.Network.ChainID)
+	contents, encodeErr := built.EncodeFile(ledger.Network.ChainID, newHistory(ledger.Network))
 	if err := errors.Join(lookupErr, chainErr, encodeErr); err != nil {
 		tb.Fatal(err)
 	}
@@ -68,7 +69,7 @@ func TestEveryLinkIsVerified(t *testing.T) {
 	} {
 		ledger, changed, _ := buildProof(t)
 		change(ledger, changed)
-		if _, err := changed.Verify(ledger.Network, sigverify.New(), 1); !errors.Is(err, chain.ErrInvalid) {
+		if _, err := changed.Verify(newHistory(ledger.Network), 1); !errors.Is(err, chain.ErrInvalid) {
 			t.Errorf("%s: error is %v, expected ErrInvalid", name, err)
 		}
 	}
@@ -76,22 +77,22 @@ func TestEveryLinkIsVerified(t *testing.T) {
 
 func TestThresholdFollowsSignerWeight(t *testing.T) {
 	ledger, built, _ := buildProof(t)
-	if _, err := built.Verify(ledger.Network, sigverify.New(), rpctest.Threshold+1); !errors.Is(err, chain.ErrInvalid) {
+	if _, err := built.Verify(newHistory(ledger.Network), rpctest.Threshold+1); !errors.Is(err, chain.ErrInvalid) {
 		t.Errorf("error above the certificate's threshold is %v", err)
 	}
 	built.Chain.Certificate = ledger.Certify(built.Chain.Certificate.Commit, rpctest.ValidatorCount)
-	if threshold, err := built.Verify(ledger.Network, sigverify.New(), 1); err != nil || threshold != chain.MaxThreshold {
+	if threshold, err := built.Verify(newHistory(ledger.Network), 1); err != nil || threshold != chain.MaxThreshold {
 		t.Errorf("threshold with every signer is %d, error is %v", threshold, err)
 	}
 }
 
 func TestFileFormat(t *testing.T) {
 	ledger, built, contents := buildProof(t)
-	decoded, err := proof.DecodeFile(append([]byte("\ufeff"), contents...), ledger.Network)
+	decoded, err := proof.DecodeFile(append([]byte("\ufeff"), contents...), newHistory(ledger.Network))
 	if err != nil || !reflect.DeepEqual(decoded.Entry, built.Entry) {
 		t.Fatalf("decoded proof is %+v, error is %v", decoded, err)
 	}
-	if threshold, err := decoded.Verify(ledger.Network, sigverify.New(), 1); err != nil || threshold != rpctest.Threshold {
+	if threshold, err := decoded.Verify(newHistory(ledger.Network), 1); err != nil || threshold != rpctest.Threshold {
 		t.Fatalf("threshold is %d, error is %v", threshold, err)
 	}
 	for expected, invalid := range map[string][]byte{
@@ -103,7 +104,7 @@ func TestFileFormat(t *testing.T) {
 		"unexpected EOF": contents[:len(contents)/2],
 		"exceeds":        make([]byte, proof.MaxFileSize+1),
 	} {
-		if _, err := proof.DecodeFile(invalid, ledger.Network); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := proof.DecodeFile(invalid, newHistory(ledger.Network)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
@@ -112,10 +113,10 @@ func TestFileFormat(t *testing.T) {
 func TestFuzzSeedOfOtherBlocksDoesNotVerify(t *testing.T) {
 	ledger, built, _ := buildFuzzSeed(t, 7)
 	_, outdated, _ := buildFuzzSeed(t, 8)
-	if _, err := proof.VerifyCommitChain(ledger.Network, sigverify.New(), &built.Chain, 1); err != nil {
+	if _, err := proof.VerifyCommitChain(newHistory(ledger.Network), &built.Chain, 1); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := proof.VerifyCommitChain(ledger.Network, sigverify.New(), &outdated.Chain, 1); !errors.Is(err, chain.ErrInvalid) {
+	if _, err := proof.VerifyCommitChain(newHistory(ledger.Network), &outdated.Chain, 1); !errors.Is(err, chain.ErrInvalid) {
 		t.Fatalf("error is %v, expected %v", err, chain.ErrInvalid)
 	}
 }
@@ -125,11 +126,11 @@ func FuzzDecodeFile(f *testing.F) {
 	ledger, built, contents := buildFuzzSeed(f, 7)
 	f.Add(contents)
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		decoded, err := proof.DecodeFile(contents, ledger.Network)
+		decoded, err := proof.DecodeFile(contents, newHistory(ledger.Network))
 		if err != nil {
 			return
 		}
-		if _, err := decoded.Verify(ledger.Network, sigverify.New(), 1); err == nil && (decoded.ID != built.ID || decoded.Outcome != built.Outcome || decoded.Position != built.Position) {
+		if _, err := decoded.Verify(newHistory(ledger.Network), 1); err == nil && (decoded.ID != built.ID || decoded.Outcome != built.Outcome || decoded.Position != built.Position) {
 			t.Fatalf("a changed proof verifies: %+v", decoded)
 		}
 	})
@@ -143,7 +144,7 @@ func FuzzDecodeCommitChain(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, err := proof.VerifyCommitChain(ledger.Network, sigverify.New(), decoded, 1); err == nil && decoded.Commits[0] != built.Chain.Commits[0] {
+		if _, err := proof.VerifyCommitChain(newHistory(ledger.Network), decoded, 1); err == nil && decoded.Commits[0] != built.Chain.Commits[0] {
 			t.Fatalf("a changed commit verifies: %+v", decoded.Commits[0])
 		}
 	})
@@ -157,4 +158,8 @@ func FuzzVerifyEvidence(f *testing.F) {
 			t.Fatalf("evidence against validator %d verifies", evidence.GetValidator())
 		}
 	})
+}
+
+func newHistory(genesis *chain.Network) *membership.History {
+	return membership.NewVerifierHistory(genesis, membership.Anchor{}, sigverify.New())
 }

@@ -98,6 +98,7 @@ type DataBackend interface {
 
 // NodeBackend describes the node itself. It responds in every state.
 type NodeBackend interface {
+	MembershipBackend
 	// GetStatus returns the node's state and progress.
 	GetStatus() NodeStatus
 	// ListPeers returns every other validator, connected or not, and then the connected observers.

@@ -65,7 +65,7 @@ func EncodeHistoryEntry(entry *api.HistoryEntry, network *chain.Network) *bulrus
 		Height: uint64(entry.Height), Index: entry.Index, Path: encodePath(entry.Path), BlockTimeMs: uint64(entry.Time), CollectedFees: entry.CollectedFees,
 	}
 	if entry.CollectedFees == 0 {
-		message.Entry, message.Fee = encodeEntry(&entry.Entry), proof.GetTransferFee(network, entry.Transfer)
+		message.Entry, message.Fee = encodeEntry(&entry.Entry), proof.GetTransferFee(network, entry)
 	}
 	return message
 }

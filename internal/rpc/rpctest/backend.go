@@ -72,7 +72,7 @@ func (c *Chain) WatchTransfers(ctx context.Context, request *api.SubmitRequest, 
 				result = api.Result{ID: id, Status: api.StatusRefused, Reason: api.ReasonInvalidSignature}
 			case err != nil && isSealed:
 				result = api.Result{ID: id, Status: api.StatusExpired}
-			case signed.MaxFee < c.Network.Parameters.TransferFee:
+			case signed.MaxFee < c.getLatestNetwork().Parameters.TransferFee:
 				result = api.Result{ID: id, Status: api.StatusRefused, Reason: api.ReasonFeeTooLow}
 			case signed.IsEarly(c.GetTime(), c.Network.Parameters.GetExpiryWindowSeconds()):
 				result = api.Result{ID: id, Status: api.StatusRefused, Reason: api.ReasonNotYetValid}
@@ -112,7 +112,7 @@ func (c *Chain) LookupTransfer(_ context.Context, id chain.Hash, threshold chain
 	}
 	block := c.blocks[position.Height-1]
 	result := api.Result{ID: id, Status: api.StatusFinal, Outcome: block.Entries[position.Index].Outcome, Height: position.Height, Index: position.Index, Threshold: Threshold}
-	result.Time, result.Fee = block.Commit.Time, c.Network.Parameters.TransferFee
+	result.Time, result.Fee = block.Commit.Time, c.history.FindByHeight(block.Commit.Height).Network.Parameters.TransferFee
 	if withInclusion {
 		result.Inclusion = api.Inclusion{Commit: &block.Commit, Path: block.tree.GetPath(int(position.Index))}
 	}

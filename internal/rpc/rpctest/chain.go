@@ -13,7 +13,9 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -40,6 +42,9 @@ type Chain struct {
 	// Genesis is the contents of the genesis file.
 	Genesis       []byte
 	validatorKeys []*keys.PrivateKey
+	history       *membership.History
+	// laterKeys maps the public keys of ReplaceKey to their private keys.
+	laterKeys sync.Map
 	// defaultExpiry is the expiry of SignTransfer.
 	defaultExpiry uint64
 
@@ -90,10 +95,13 @@ func newChain(tb testing.TB, name string, parameters chain.Parameters) *Chain {
 		accounts = append(accounts, genesis.Account{Address: DeriveKey("account", index).GetPublicKey(), Balance: InitialBalance})
 	}
 	c.state.addGenesisAccounts(accounts)
-	parameters.ExpiryWindowSeconds = WindowSeconds
+	parameters.ExpiryWindowSeconds, parameters.ChurnPercent = WindowSeconds, 100
 	summary, err := genesis.SummarizeAccounts(genesis.StreamAccounts(accounts))
 	if err == nil {
-		c.Genesis, err = json.Marshal(genesis.New(name, parameters, validators, summary))
+		document := genesis.New(name, parameters, validators, summary)
+		document.CreatedAt = uint32(time.Now().Truncate(24 * time.Hour).Unix())
+		document.Governance = membership.Governance{Threshold: 1, Keys: []chain.PublicKey{DeriveKey("governance", 0).GetPublicKey()}}
+		c.Genesis, err = json.Marshal(document)
 	}
 	if err == nil {
 		c.Network, err = genesis.Parse(c.Genesis)
@@ -101,6 +109,7 @@ func newChain(tb testing.TB, name string, parameters chain.Parameters) *Chain {
 	if err != nil {
 		tb.Fatal(err)
 	}
+	c.history = membership.NewHistory(membership.GetState(c.Network), sigverify.New())
 	return c
 }
 
@@ -179,7 +188,7 @@ func (c *Chain) Order(transfers ...transfer.Transfer) {
 
 // executePending returns the entries of the next block. It requires the mutex.
 func (c *Chain) executePending(now chain.Timestamp) (entries []api.Entry) {
-	fee := c.Network.Parameters.TransferFee
+	fee := c.getLatestNetwork().Parameters.TransferFee
 	for _, offered := range c.pending {
 		id, sender := offered.ComputeID(c.Network.ChainID), c.getAccount(offered.Sender)
 		if _, isOrdered := c.positions[id]; isOrdered || offered.IsExpired(now) || offered.IsEarly(now, WindowSeconds) || min(offered.MaxFee, sender.Balance) < fee {
@@ -215,13 +224,19 @@ func (c *Chain) sealExpired(previous *chain.Commit, now chain.Timestamp) *transf
 
 // appendBlock requires the mutex.
 func (c *Chain) appendBlock(now chain.Timestamp, entries []api.Entry) {
+	c.appendBlockWith(&chain.Block{Time: now}, entries)
+}
+
+// appendBlockWith completes header, which has its time. It requires the mutex.
+func (c *Chain) appendBlockWith(header *chain.Block, entries []api.Entry) {
 	previous, leaves := c.getLastCommit(), make([]chain.Hash, len(entries))
 	for index, entry := range entries {
 		leaves[index] = transfer.HashLeaf(entry.ID, entry.Outcome)
 	}
-	tree, seal := transfer.BuildTree(leaves), c.sealExpired(&previous, now)
-	header := (&chain.Block{Rules: chain.LatestRulesVersion, Height: previous.Height + 1, Parent: previous.BlockID, Time: now}).Seal()
-	commit := c.Network.BeginCommit(&previous, header)
+	tree, seal := transfer.BuildTree(leaves), c.sealExpired(&previous, header.Time)
+	network := c.getLatestNetwork()
+	header.Rules, header.Era, header.Height, header.Parent = chain.LatestRulesVersion, network.FirstEra, previous.Height+1, previous.BlockID
+	commit := network.BeginCommit(&previous, header.Seal())
 	commit.OutcomeRoot, commit.OutcomeCount = tree.GetRoot(), uint32(len(entries))
 	commit.SealEndTime, commit.SealRoot = seal.End.ExpiresAt, seal.GetRoot()
 	commit.StateRoot = c.addBlockToState(&commit, entries)
@@ -240,10 +255,11 @@ func (c *Chain) storeBlock(header *chain.Block, commit chain.Commit, entries []a
 
 // Certify returns the headers of the first signerCount validators for commit.
 func (c *Chain) Certify(commit chain.Commit, signerCount int) *chain.Certificate {
-	body := &chain.HeaderBody{Phase: chain.PhaseConfirmation, Vote: commit.BlockID, Finalized: commit.BlockID, CommitHash: commit.ComputeHash()}
+	network := c.history.FindByHeight(commit.Height).Network
+	body := &chain.HeaderBody{Era: network.FirstEra, Phase: chain.PhaseConfirmation, Vote: commit.BlockID, Finalized: commit.BlockID, CommitHash: commit.ComputeHash()}
 	body.Seal(c.Network.ChainID)
 	certificate := &chain.Certificate{Commit: commit}
-	for index, key := range c.validatorKeys[:signerCount] {
+	for index, key := range c.listValidatorKeys(network)[:signerCount] {
 		header := &chain.Header{Body: body, Creator: chain.ValidatorIndex(index)}
 		header.Sign(key)
 		certificate.Headers = append(certificate.Headers, header)

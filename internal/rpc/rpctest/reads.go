@@ -100,6 +100,7 @@ func (c *Chain) Clone() *Chain {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	clone := &Chain{
+		history: c.history,
 		Network: c.Network, Genesis: c.Genesis, validatorKeys: c.validatorKeys, defaultExpiry: c.defaultExpiry, changed: make(chan struct{}),
 		blocks: slices.Clip(c.blocks), accounts: map[chain.PublicKey]*api.Account{}, positions: maps.Clone(c.positions),
 		state: c.state, unsealedKeys: slices.Clone(c.unsealedKeys), clockOffset: c.clockOffset,

@@ -3962,7 +3962,7 @@ var File_bulrush_v1_bulrush_proto protoreflect.FileDescriptor
 const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\n" +
 	"\x18bulrush/v1/bulrush.proto\x12\n" +
-	"bulrush.v1\"\x90\x02\n" +
+	"bulrush.v1\x1a\x1bbulrush/v1/membership.proto\"\x90\x02\n" +
 	"\bTransfer\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x1c\n" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x16\n" +
@@ -4271,7 +4271,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\"Q\n" +
 	"\x13ReadRecordsResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\x89\x0e\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\x91\x10\n" +
 	"\x0eBulrushService\x12l\n" +
 	"\x15GetTransferParameters\x12(.bulrush.v1.GetTransferParametersRequest\x1a).bulrush.v1.GetTransferParametersResponse\x12?\n" +
 	"\x06Submit\x12\x19.bulrush.v1.SubmitRequest\x1a\x1a.bulrush.v1.SubmitResponse\x12U\n" +
@@ -4295,7 +4295,10 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\tListPeers\x12\x1c.bulrush.v1.ListPeersRequest\x1a\x1d.bulrush.v1.ListPeersResponse\x12Q\n" +
 	"\fListEvidence\x12\x1f.bulrush.v1.ListEvidenceRequest\x1a .bulrush.v1.ListEvidenceResponse\x12K\n" +
 	"\n" +
-	"GetGenesis\x12\x1d.bulrush.v1.GetGenesisRequest\x1a\x1e.bulrush.v1.GetGenesisResponse\x12Q\n" +
+	"GetGenesis\x12\x1d.bulrush.v1.GetGenesisRequest\x1a\x1e.bulrush.v1.GetGenesisResponse\x12Z\n" +
+	"\x0fListTransitions\x12\".bulrush.v1.ListTransitionsRequest\x1a#.bulrush.v1.ListTransitionsResponse\x12Q\n" +
+	"\fSubmitChange\x12\x1f.bulrush.v1.SubmitChangeRequest\x1a .bulrush.v1.SubmitChangeResponse\x12W\n" +
+	"\x0eListValidators\x12!.bulrush.v1.ListValidatorsRequest\x1a\".bulrush.v1.ListValidatorsResponse\x12Q\n" +
 	"\fRequestFunds\x12\x1f.bulrush.v1.RequestFundsRequest\x1a .bulrush.v1.RequestFundsResponseB?Z=github.com/bulrush-network/bulrush/proto/bulrush/v1;bulrushv1b\x06proto3"
 
 var (
@@ -4369,6 +4372,12 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*RequestFundsResponse)(nil),          // 54: bulrush.v1.RequestFundsResponse
 	(*ReadRecordsRequest)(nil),            // 55: bulrush.v1.ReadRecordsRequest
 	(*ReadRecordsResponse)(nil),           // 56: bulrush.v1.ReadRecordsResponse
+	(*ListTransitionsRequest)(nil),        // 57: bulrush.v1.ListTransitionsRequest
+	(*SubmitChangeRequest)(nil),           // 58: bulrush.v1.SubmitChangeRequest
+	(*ListValidatorsRequest)(nil),         // 59: bulrush.v1.ListValidatorsRequest
+	(*ListTransitionsResponse)(nil),       // 60: bulrush.v1.ListTransitionsResponse
+	(*SubmitChangeResponse)(nil),          // 61: bulrush.v1.SubmitChangeResponse
+	(*ListValidatorsResponse)(nil),        // 62: bulrush.v1.ListValidatorsResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	14, // 0: bulrush.v1.GetTransferParametersResponse.commit_chain:type_name -> bulrush.v1.CommitChain
@@ -4424,30 +4433,36 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	45, // 50: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
 	48, // 51: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
 	51, // 52: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	53, // 53: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	2,  // 54: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
-	5,  // 55: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	9,  // 56: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	9,  // 57: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
-	11, // 58: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	16, // 59: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	20, // 60: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
-	22, // 61: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	25, // 62: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
-	28, // 63: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	30, // 64: bulrush.v1.BulrushService.ReadDeposits:output_type -> bulrush.v1.ReadDepositsResponse
-	34, // 65: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	36, // 66: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	56, // 67: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	38, // 68: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	40, // 69: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	44, // 70: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	47, // 71: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	50, // 72: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	52, // 73: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	54, // 74: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	54, // [54:75] is the sub-list for method output_type
-	33, // [33:54] is the sub-list for method input_type
+	57, // 53: bulrush.v1.BulrushService.ListTransitions:input_type -> bulrush.v1.ListTransitionsRequest
+	58, // 54: bulrush.v1.BulrushService.SubmitChange:input_type -> bulrush.v1.SubmitChangeRequest
+	59, // 55: bulrush.v1.BulrushService.ListValidators:input_type -> bulrush.v1.ListValidatorsRequest
+	53, // 56: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	2,  // 57: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
+	5,  // 58: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	9,  // 59: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	9,  // 60: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
+	11, // 61: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	16, // 62: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	20, // 63: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
+	22, // 64: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	25, // 65: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
+	28, // 66: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	30, // 67: bulrush.v1.BulrushService.ReadDeposits:output_type -> bulrush.v1.ReadDepositsResponse
+	34, // 68: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	36, // 69: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	56, // 70: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	38, // 71: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	40, // 72: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	44, // 73: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	47, // 74: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	50, // 75: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	52, // 76: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	60, // 77: bulrush.v1.BulrushService.ListTransitions:output_type -> bulrush.v1.ListTransitionsResponse
+	61, // 78: bulrush.v1.BulrushService.SubmitChange:output_type -> bulrush.v1.SubmitChangeResponse
+	62, // 79: bulrush.v1.BulrushService.ListValidators:output_type -> bulrush.v1.ListValidatorsResponse
+	54, // 80: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	57, // [57:81] is the sub-list for method output_type
+	33, // [33:57] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -4458,6 +4473,7 @@ func file_bulrush_v1_bulrush_proto_init() {
 	if File_bulrush_v1_bulrush_proto != nil {
 		return
 	}
+	file_bulrush_v1_membership_proto_init()
 	file_bulrush_v1_bulrush_proto_msgTypes[0].OneofWrappers = []any{}
 	file_bulrush_v1_bulrush_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}

@@ -73,6 +73,37 @@ func BuildAddition(name string, key chain.PublicKey, weight chain.Weight) member
 	}
 }
 
+// Certify returns a certificate of era for commit, by the validators of network at the indexes below signerCount.
+func Certify(network *chain.Network, commit chain.Commit, era chain.Era, eraID chain.Hash, signerCount int) *chain.Certificate {
+	body := (&chain.HeaderBody{Era: era, EraID: eraID, Finalized: commit.BlockID, CommitHash: commit.ComputeHash()}).Seal(network.ChainID)
+	certificate := &chain.Certificate{Commit: commit}
+	for index, key := range network.Validators.Keys[:signerCount] {
+		if key != chain.VacantKey {
+			header := &chain.Header{Body: body, Creator: chain.ValidatorIndex(index)}
+			header.Sign(&testkit.Signer{PublicKey: key})
+			certificate.Headers = append(certificate.Headers, header)
+		}
+	}
+	return certificate
+}
+
+// BuildCommit returns a commit of network's epoch at height.
+func BuildCommit(network *chain.Network, height chain.Height) chain.Commit {
+	return chain.Commit{Height: height, BlockID: chain.Hash{1}, IsExtended: true, Epoch: network.Epoch, NextEpochHash: network.GetEpochHash()}
+}
+
+// BuildLastCommit returns the commit that leads to the epoch of next.
+func BuildLastCommit(next *chain.Network) chain.Commit {
+	commit := BuildCommit(next.Previous, next.FirstHeight-1)
+	commit.Time, commit.NextEpochHash = next.StartTime, next.EpochHash
+	return commit
+}
+
+// BuildTransition returns the transition to next that the first signerCount validators of the previous epoch certify.
+func BuildTransition(next *membership.State, signerCount int) *membership.Transition {
+	return next.BuildTransition(Certify(next.Network.Previous, BuildLastCommit(next.Network), next.Network.FirstEra-1, chain.Hash{}, signerCount))
+}
+
 // BuildContext returns the context of the last block of the second era of state's epoch, at time, with every validator active.
 func BuildContext(state *membership.State, time chain.Timestamp) membership.Context {
 	count := len(state.Members)

@@ -95,6 +95,15 @@ const (
 	// BulrushServiceGetGenesisProcedure is the fully-qualified name of the BulrushService's GetGenesis
 	// RPC.
 	BulrushServiceGetGenesisProcedure = "/bulrush.v1.BulrushService/GetGenesis"
+	// BulrushServiceListTransitionsProcedure is the fully-qualified name of the BulrushService's
+	// ListTransitions RPC.
+	BulrushServiceListTransitionsProcedure = "/bulrush.v1.BulrushService/ListTransitions"
+	// BulrushServiceSubmitChangeProcedure is the fully-qualified name of the BulrushService's
+	// SubmitChange RPC.
+	BulrushServiceSubmitChangeProcedure = "/bulrush.v1.BulrushService/SubmitChange"
+	// BulrushServiceListValidatorsProcedure is the fully-qualified name of the BulrushService's
+	// ListValidators RPC.
+	BulrushServiceListValidatorsProcedure = "/bulrush.v1.BulrushService/ListValidators"
 	// BulrushServiceRequestFundsProcedure is the fully-qualified name of the BulrushService's
 	// RequestFunds RPC.
 	BulrushServiceRequestFundsProcedure = "/bulrush.v1.BulrushService/RequestFunds"
@@ -142,6 +151,12 @@ type BulrushServiceClient interface {
 	ListEvidence(context.Context, *connect.Request[v1.ListEvidenceRequest]) (*connect.Response[v1.ListEvidenceResponse], error)
 	// Returns the genesis file.
 	GetGenesis(context.Context, *connect.Request[v1.GetGenesisRequest]) (*connect.Response[v1.GetGenesisResponse], error)
+	// Returns the certified changes of the validators and parameters, which lead from the genesis to the latest epoch.
+	ListTransitions(context.Context, *connect.Request[v1.ListTransitionsRequest]) (*connect.Response[v1.ListTransitionsResponse], error)
+	// Offers a signed change to the validators. It does not wait for the change to take effect.
+	SubmitChange(context.Context, *connect.Request[v1.SubmitChangeRequest]) (*connect.Response[v1.SubmitChangeResponse], error)
+	// Lists the current validators, with their versions and participation.
+	ListValidators(context.Context, *connect.Request[v1.ListValidatorsRequest]) (*connect.Response[v1.ListValidatorsResponse], error)
 	// Sends funds from the node's faucet, if it has one.
 	RequestFunds(context.Context, *connect.Request[v1.RequestFundsRequest]) (*connect.Response[v1.RequestFundsResponse], error)
 }
@@ -277,6 +292,24 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(bulrushServiceMethods.ByName("GetGenesis")),
 			connect.WithClientOptions(opts...),
 		),
+		listTransitions: connect.NewClient[v1.ListTransitionsRequest, v1.ListTransitionsResponse](
+			httpClient,
+			baseURL+BulrushServiceListTransitionsProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("ListTransitions")),
+			connect.WithClientOptions(opts...),
+		),
+		submitChange: connect.NewClient[v1.SubmitChangeRequest, v1.SubmitChangeResponse](
+			httpClient,
+			baseURL+BulrushServiceSubmitChangeProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("SubmitChange")),
+			connect.WithClientOptions(opts...),
+		),
+		listValidators: connect.NewClient[v1.ListValidatorsRequest, v1.ListValidatorsResponse](
+			httpClient,
+			baseURL+BulrushServiceListValidatorsProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("ListValidators")),
+			connect.WithClientOptions(opts...),
+		),
 		requestFunds: connect.NewClient[v1.RequestFundsRequest, v1.RequestFundsResponse](
 			httpClient,
 			baseURL+BulrushServiceRequestFundsProcedure,
@@ -308,6 +341,9 @@ type bulrushServiceClient struct {
 	listPeers             *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
 	listEvidence          *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
 	getGenesis            *connect.Client[v1.GetGenesisRequest, v1.GetGenesisResponse]
+	listTransitions       *connect.Client[v1.ListTransitionsRequest, v1.ListTransitionsResponse]
+	submitChange          *connect.Client[v1.SubmitChangeRequest, v1.SubmitChangeResponse]
+	listValidators        *connect.Client[v1.ListValidatorsRequest, v1.ListValidatorsResponse]
 	requestFunds          *connect.Client[v1.RequestFundsRequest, v1.RequestFundsResponse]
 }
 
@@ -411,6 +447,21 @@ func (c *bulrushServiceClient) GetGenesis(ctx context.Context, req *connect.Requ
 	return c.getGenesis.CallUnary(ctx, req)
 }
 
+// ListTransitions calls bulrush.v1.BulrushService.ListTransitions.
+func (c *bulrushServiceClient) ListTransitions(ctx context.Context, req *connect.Request[v1.ListTransitionsRequest]) (*connect.Response[v1.ListTransitionsResponse], error) {
+	return c.listTransitions.CallUnary(ctx, req)
+}
+
+// SubmitChange calls bulrush.v1.BulrushService.SubmitChange.
+func (c *bulrushServiceClient) SubmitChange(ctx context.Context, req *connect.Request[v1.SubmitChangeRequest]) (*connect.Response[v1.SubmitChangeResponse], error) {
+	return c.submitChange.CallUnary(ctx, req)
+}
+
+// ListValidators calls bulrush.v1.BulrushService.ListValidators.
+func (c *bulrushServiceClient) ListValidators(ctx context.Context, req *connect.Request[v1.ListValidatorsRequest]) (*connect.Response[v1.ListValidatorsResponse], error) {
+	return c.listValidators.CallUnary(ctx, req)
+}
+
 // RequestFunds calls bulrush.v1.BulrushService.RequestFunds.
 func (c *bulrushServiceClient) RequestFunds(ctx context.Context, req *connect.Request[v1.RequestFundsRequest]) (*connect.Response[v1.RequestFundsResponse], error) {
 	return c.requestFunds.CallUnary(ctx, req)
@@ -458,6 +509,12 @@ type BulrushServiceHandler interface {
 	ListEvidence(context.Context, *connect.Request[v1.ListEvidenceRequest]) (*connect.Response[v1.ListEvidenceResponse], error)
 	// Returns the genesis file.
 	GetGenesis(context.Context, *connect.Request[v1.GetGenesisRequest]) (*connect.Response[v1.GetGenesisResponse], error)
+	// Returns the certified changes of the validators and parameters, which lead from the genesis to the latest epoch.
+	ListTransitions(context.Context, *connect.Request[v1.ListTransitionsRequest]) (*connect.Response[v1.ListTransitionsResponse], error)
+	// Offers a signed change to the validators. It does not wait for the change to take effect.
+	SubmitChange(context.Context, *connect.Request[v1.SubmitChangeRequest]) (*connect.Response[v1.SubmitChangeResponse], error)
+	// Lists the current validators, with their versions and participation.
+	ListValidators(context.Context, *connect.Request[v1.ListValidatorsRequest]) (*connect.Response[v1.ListValidatorsResponse], error)
 	// Sends funds from the node's faucet, if it has one.
 	RequestFunds(context.Context, *connect.Request[v1.RequestFundsRequest]) (*connect.Response[v1.RequestFundsResponse], error)
 }
@@ -589,6 +646,24 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		connect.WithSchema(bulrushServiceMethods.ByName("GetGenesis")),
 		connect.WithHandlerOptions(opts...),
 	)
+	bulrushServiceListTransitionsHandler := connect.NewUnaryHandler(
+		BulrushServiceListTransitionsProcedure,
+		svc.ListTransitions,
+		connect.WithSchema(bulrushServiceMethods.ByName("ListTransitions")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bulrushServiceSubmitChangeHandler := connect.NewUnaryHandler(
+		BulrushServiceSubmitChangeProcedure,
+		svc.SubmitChange,
+		connect.WithSchema(bulrushServiceMethods.ByName("SubmitChange")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bulrushServiceListValidatorsHandler := connect.NewUnaryHandler(
+		BulrushServiceListValidatorsProcedure,
+		svc.ListValidators,
+		connect.WithSchema(bulrushServiceMethods.ByName("ListValidators")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bulrushServiceRequestFundsHandler := connect.NewUnaryHandler(
 		BulrushServiceRequestFundsProcedure,
 		svc.RequestFunds,
@@ -637,6 +712,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 			bulrushServiceListEvidenceHandler.ServeHTTP(w, r)
 		case BulrushServiceGetGenesisProcedure:
 			bulrushServiceGetGenesisHandler.ServeHTTP(w, r)
+		case BulrushServiceListTransitionsProcedure:
+			bulrushServiceListTransitionsHandler.ServeHTTP(w, r)
+		case BulrushServiceSubmitChangeProcedure:
+			bulrushServiceSubmitChangeHandler.ServeHTTP(w, r)
+		case BulrushServiceListValidatorsProcedure:
+			bulrushServiceListValidatorsHandler.ServeHTTP(w, r)
 		case BulrushServiceRequestFundsProcedure:
 			bulrushServiceRequestFundsHandler.ServeHTTP(w, r)
 		default:
@@ -726,6 +807,18 @@ func (UnimplementedBulrushServiceHandler) ListEvidence(context.Context, *connect
 
 func (UnimplementedBulrushServiceHandler) GetGenesis(context.Context, *connect.Request[v1.GetGenesisRequest]) (*connect.Response[v1.GetGenesisResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetGenesis is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) ListTransitions(context.Context, *connect.Request[v1.ListTransitionsRequest]) (*connect.Response[v1.ListTransitionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ListTransitions is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) SubmitChange(context.Context, *connect.Request[v1.SubmitChangeRequest]) (*connect.Response[v1.SubmitChangeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.SubmitChange is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) ListValidators(context.Context, *connect.Request[v1.ListValidatorsRequest]) (*connect.Response[v1.ListValidatorsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.ListValidators is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) RequestFunds(context.Context, *connect.Request[v1.RequestFundsRequest]) (*connect.Response[v1.RequestFundsResponse], error) {

@@ -1,0 +1,211 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/types"
+)
+
+var (
+	// ErrAnchorExpired reports an Anchor that is older than the trust period, and that no two nodes have confirmed.
+	ErrAnchorExpired = membership.ErrAnchorExpired
+	// ErrThresholdUnreachable reports a threshold above that of a change since the Anchor.
+	ErrThresholdUnreachable = membership.ErrThresholdUnreachable
+)
+
+// Anchor is the epoch from which a client's trust begins. Its text form is EPOCH:HASH:UNIX_SECONDS.
+type Anchor struct {
+	// Epoch is 0 for the genesis.
+	Epoch Epoch
+	// Hash identifies that epoch and all earlier ones. It is zero in the anchor of LoadGenesis.
+	Hash Hash
+	// ConfirmedAt is a time at which the epoch was current. The trust period begins then.
+	ConfirmedAt time.Time
+}
+
+func (a Anchor) isExplicit() bool { return a.Hash != Hash{} }
+
+// String returns the text form, which is empty without a Hash.
+func (a Anchor) String() string {
+	if !a.isExplicit() {
+		return ""
+	}
+	return fmt.Sprintf("%d:%s:%d", a.Epoch, a.Hash, a.ConfirmedAt.Unix())
+}
+
+// MarshalText returns the text form.
+func (a Anchor) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+// UnmarshalText parses the text form.
+func (a *Anchor) UnmarshalText(text []byte) error {
+	fields := append(strings.SplitN(strings.TrimSpace(string(text)), ":", 3), "", "")
+	epoch, epochErr := strconv.ParseUint(fields[0], 10, 32)
+	seconds, timeErr := strconv.ParseUint(fields[2], 10, 32)
+	if errors.Join(epochErr, timeErr, a.Hash.UnmarshalText([]byte(fields[1]))) != nil || !a.isExplicit() {
+		return fmt.Errorf("anchor is %.100q, expected EPOCH:HASH:UNIX_SECONDS", text)
+	}
+	a.Epoch, a.ConfirmedAt = Epoch(epoch), time.Unix(int64(seconds), 0)
+	return nil
+}
+
+// EpochInfo describes the latest epoch. Its fields follow from verified transitions.
+type EpochInfo struct {
+	// Anchor lets another client begin at this epoch.
+	Anchor Anchor
+	// Validators sign the epoch's certificates.
+	Validators *ValidatorSet
+	// Parameters apply to its blocks.
+	Parameters Parameters
+	// IsHalted is set if governance has ended the chain.
+	IsHalted bool
+	// MaxThreshold is the highest threshold that its blocks can reach from the client's anchor.
+	MaxThreshold Percent
+	// Transitions are the encoded proofs of the epochs from 1 on.
+	Transitions [][]byte
+}
+
+// epochTracker holds the verified epochs, and the time up to which the latest one is known to be current.
+type epochTracker struct {
+	history          *membership.History
+	isAnchorExplicit bool
+	queries          singleflight.Group
+
+	mutex       sync.Mutex
+	confirmedAt Timestamp
+	// forkErr ends all verification: two nodes have certified branches, and either may be that of retired keys.
+	forkErr error
+}
+
+func newEpochTracker(history *membership.History, anchor Anchor) *epochTracker {
+	return &epochTracker{history: history, isAnchorExplicit: anchor.isExplicit(), confirmedAt: types.NewTimestamp(anchor.ConfirmedAt)}
+}
+
+// extendTrust takes a time at which trusted validators were current.
+func (t *epochTracker) extendTrust(confirmedAt Timestamp) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.confirmedAt = max(t.confirmedAt, min(confirmedAt, types.NewTimestamp(time.Now())))
+}
+
+func (t *epochTracker) checkTrust() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.forkErr != nil {
+		return t.forkErr
+	}
+	return t.history.CheckTrustPeriod(t.confirmedAt, types.NewTimestamp(time.Now()))
+}
+
+// getLatestNetwork returns the latest known epoch, which covers every proved commit.
+func (c *Client) getLatestNetwork() *chain.Network { return c.epochs.history.GetLatest().Network }
+
+// FetchLatestEpoch follows the changes of the validators and parameters that up to three nodes know. Other methods do so as needed.
+func (c *Client) FetchLatestEpoch(ctx context.Context) (*EpochInfo, error) {
+	if err := c.confirmLatestEpoch(ctx); err != nil {
+		return nil, err
+	}
+	history, network := c.epochs.history, c.getLatestNetwork()
+	return &EpochInfo{
+		Anchor: Anchor{network.Epoch, network.GetEpochHash(), time.Now()}, Validators: exportValidatorSet(network.Validators), Parameters: Parameters(network.Parameters),
+		IsHalted: network.IsHalted, MaxThreshold: history.GetThresholdLimit(network.Epoch), Transitions: history.EncodeTransitions(1, math.MaxInt),
+	}, nil
+}
+
+// confirmLatestEpoch follows the highest epoch of several nodes. One honest, current node disproves the branch of a retired quorum.
+func (c *Client) confirmLatestEpoch(ctx context.Context) error {
+	tracker, firstEpoch := c.epochs, c.getLatestNetwork().Epoch+1
+	responses, err := collectResponses(ctx, c.Inspector, collectPolicy[bool]{expectedCount: confirmationCount}, func(ctx context.Context, target *node) (bool, error) {
+		err := c.fetchTransitions(ctx, target, firstEpoch)
+		if fork, found := errors.AsType[*membership.ForkError](err); found && fork.Epoch > tracker.history.GetAnchor().Epoch {
+			tracker.mutex.Lock()
+			defer tracker.mutex.Unlock()
+			tracker.forkErr = fmt.Errorf("the nodes follow different branches, so the client needs a later anchor: %s", fork.Error())
+		}
+		return true, err
+	})
+	if trustErr := tracker.checkTrust(); err == nil && (!errors.Is(trustErr, ErrAnchorExpired) || (tracker.isAnchorExplicit && len(responses) < 2)) {
+		return trustErr
+	} else if err == nil {
+		tracker.extendTrust(types.MaxTimestamp)
+	}
+	return err
+}
+
+// followEpochs fetches the transitions that the verification of message at threshold needs. source has sent message.
+func (c *Client) followEpochs(ctx context.Context, source *node, message *bulrushv1.CommitChain, threshold Percent) error {
+	err := c.epochs.checkTrust()
+	if errors.Is(err, ErrAnchorExpired) {
+		_, err, _ = c.epochs.queries.Do("", func() (any, error) {
+			ctx, cancel := context.WithTimeout(c.lifetime, DefaultTimeout)
+			defer cancel()
+			return nil, c.confirmLatestEpoch(ctx)
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNoCertificate, err)
+	}
+	// Both encodings begin with the signed commit. The decoder of message reports a malformed one.
+	signatures := message.GetCertificate()
+	if len(signatures) == 0 {
+		signatures = message.GetSummitProof()
+	}
+	history, epoch := c.epochs.history, chain.ReadCommit(codec.NewReader(signatures)).Epoch
+	anchorEpoch, entries := history.GetAnchor().Epoch, history.ListEntries()
+	// A node raises the threshold of a transition during the epoch's first era.
+	firstEpoch := slices.IndexFunc(entries, func(entry *membership.Entry) bool {
+		return entry.Network.Epoch > anchorEpoch && entry.Network.Epoch <= epoch && entry.Threshold < threshold
+	})
+	if firstEpoch < 0 && int(max(epoch, anchorEpoch)) < len(entries) {
+		return nil
+	} else if firstEpoch < 0 {
+		firstEpoch = len(entries)
+	}
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	if err := c.fetchTransitions(ctx, source, Epoch(firstEpoch)); err != nil {
+		return err
+	}
+	_, err = history.GetEntry(epoch)
+	return markMalformed(err)
+}
+
+// fetchTransitions adds the transitions of source from firstEpoch on. It keeps none that do not lead to the anchor.
+func (c *Client) fetchTransitions(ctx context.Context, source *node, firstEpoch Epoch) error {
+	history, anchor := c.epochs.history, c.epochs.history.GetAnchor()
+	if firstEpoch <= anchor.Epoch {
+		history, firstEpoch = membership.NewVerifierHistory(c.network, anchor, c.verifier), 1
+	}
+	for isComplete := false; !isComplete; {
+		response, err := source.getService().ListTransitions(ctx, connect.NewRequest(&bulrushv1.ListTransitionsRequest{FirstEpoch: uint32(firstEpoch)}))
+		if err != nil {
+			return err
+		}
+		page := response.Msg.GetTransitions()
+		if err := history.AddEncodedTransitions(firstEpoch, page); err != nil {
+			return err
+		}
+		firstEpoch += Epoch(len(page))
+		isComplete = len(page) == 0 || uint32(firstEpoch) > response.Msg.GetLatestEpoch()
+	}
+	if history == c.epochs.history {
+		return nil
+	} else if firstEpoch <= anchor.Epoch {
+		return fmt.Errorf("the node is in epoch %d, before the anchor's epoch %d", firstEpoch-1, anchor.Epoch)
+	}
+	return c.epochs.history.AddEncodedTransitions(1, history.EncodeTransitions(1, math.MaxInt))
+}

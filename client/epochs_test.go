@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+)
+
+const afterTrustPeriod = 32 * 24 * time.Hour
+
+func replaceAllKeys(t *testing.T, ledger *rpctest.Chain, label string) {
+	for index := range rpctest.ValidatorCount {
+		ledger.ReplaceKey(t, index, label)
+	}
+}
+
+// startAnchoredClient returns a client with one node for each of ledgers, which share a genesis.
+func startAnchoredClient(t *testing.T, anchor Anchor, ledgers ...*rpctest.Chain) *Client {
+	config := Config{Network: parseNetwork(t, ledgers[0])}
+	if anchor.isExplicit() {
+		config.Network.Anchor = anchor
+	}
+	for _, ledger := range ledgers {
+		config.Nodes = append(config.Nodes, startServer(t, ledger, rpc.Config{}).URL)
+	}
+	client, err := New(config)
+	expectNoError(t, err)
+	client.transport.dial = dialTestServer
+	t.Cleanup(client.Close)
+	return client
+}
+
+func TestClientFollowsNewKeysAndFeesFromTheGenesis(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		ledger.AdvanceTime(0)
+		client, _ := startClient(t, ledger, Config{}, nil)
+		wallet, recipient := client.NewWallet(rpctest.DeriveKey("account", 0).ToEd25519()), rpctest.DeriveKey("account", 1).GetPublicKey()
+		early, err := wallet.Send(t.Context(), recipient, 5, SubmitOptions{})
+		expectNoError(t, err)
+		replaceAllKeys(t, ledger, "second")
+		ledger.ApplyActions(t, membership.Action{Kind: membership.SetParameter, Name: "transfer_fee", Value: 7})
+		// The client does not know the new fee when it signs.
+		refused, _ := wallet.Send(t.Context(), recipient, 5, SubmitOptions{})
+		expectResult(t, refused, StatusRefused, ReasonFeeTooLow)
+		late, err := wallet.Send(t.Context(), recipient, 5, SubmitOptions{})
+		expectNoError(t, err)
+		expectResult(t, late, StatusFinal, "")
+		for id, expectedFee := range map[Hash]uint64{early.ID: 1, late.ID: 7} {
+			fetched, _, err := client.GetProof(t.Context(), id, 0)
+			expectNoError(t, err)
+			contents, err := fetched.EncodeFile(ledger.Network.ChainID)
+			expectNoError(t, err)
+			if verified, _, err := VerifyProofFile(contents, parseNetwork(t, ledger), 0); err != nil || verified.Fee != expectedFee {
+				t.Errorf("the file gives %+v with error %v, expected the fee %d", verified, err, expectedFee)
+			}
+			if stripped, _, _ := strings.Cut(string(contents), `"transitions"`); id == late.ID {
+				_, _, err := VerifyProofFile([]byte(stripped+`"transitions": []}`), parseNetwork(t, ledger), 0)
+				expectInvalid(t, "a file without its transitions", err)
+			}
+		}
+		statement, err := client.ProveStatement(t.Context(), rpctest.DeriveKey("account", 0).GetPublicKey(), time.Time{}, time.Time{})
+		expectNoError(t, err)
+		contents, err := client.EncodeBalanceFile(t.Context(), statement)
+		expectNoError(t, err)
+		if verified, _, err := VerifyBalanceFile(contents, parseNetwork(t, ledger), 0); err != nil || verified.Balances[1] != rpctest.InitialBalance-18 {
+			t.Errorf("the statement is %+v with error %v, expected two payments of 5 with the fees 1 and 7", verified, err)
+		}
+	})
+}
+
+func TestExpiredAnchorYieldsToTheHighestEpoch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		honest, retired := rpctest.NewChain(t, "test"), rpctest.NewChain(t, "test")
+		info, err := startAnchoredClient(t, Anchor{}, honest).FetchLatestEpoch(t.Context())
+		expectNoError(t, err)
+		replaceAllKeys(t, honest, "second")
+		time.Sleep(afterTrustPeriod)
+		// The retired keys continue epoch 0 with current times.
+		for range 2 * rpctest.ValidatorCount {
+			retired.AdvanceTime(0)
+		}
+		wallet := startAnchoredClient(t, Anchor{}, retired).NewWallet(rpctest.DeriveKey("account", 0).ToEd25519())
+		forged, err := wallet.Send(t.Context(), rpctest.DeriveKey("account", 1).GetPublicKey(), 5, SubmitOptions{})
+		expectNoError(t, err)
+		for _, anchor := range []Anchor{{}, info.Anchor} {
+			client := startAnchoredClient(t, anchor, retired, honest)
+			preferFirstNode(client)
+			_, _, err = client.GetProof(t.Context(), forged.ID, 0)
+			if err == nil || client.getLatestNetwork().Epoch != rpctest.ValidatorCount || client.GetStats().InvalidAnswerCount == 0 {
+				t.Errorf("anchor %q: the forged proof gives the error %v in epoch %d", anchor, err, client.getLatestNetwork().Epoch)
+			}
+		}
+		if _, _, err = startAnchoredClient(t, info.Anchor, retired).GetProof(t.Context(), forged.ID, 0); !errors.Is(err, ErrAnchorExpired) {
+			t.Errorf("error with one node is %v, expected ErrAnchorExpired", err)
+		}
+		network := parseNetwork(t, honest)
+		network.Anchor = info.Anchor
+		if _, _, err = VerifyProofFile([]byte("{}"), network, 0); !errors.Is(err, ErrAnchorExpired) {
+			t.Errorf("error without a node is %v, expected ErrAnchorExpired", err)
+		}
+	})
+}
+
+func TestTwoCertifiedBranchesNeedALaterAnchor(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		honest, retired := rpctest.NewChain(t, "test"), rpctest.NewChain(t, "test")
+		replaceAllKeys(t, honest, "second")
+		replaceAllKeys(t, retired, "forged")
+		time.Sleep(afterTrustPeriod)
+		honest.AdvanceTime(0)
+		retired.AdvanceTime(0)
+		client := startAnchoredClient(t, Anchor{}, retired, honest)
+		for range 2 {
+			if _, err := client.GetFinalHeight(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "different branches") {
+				t.Errorf("error is %v, expected different branches", err)
+			}
+		}
+		info, err := startAnchoredClient(t, Anchor{}, honest).FetchLatestEpoch(t.Context())
+		expectNoError(t, err)
+		var anchor Anchor
+		expectNoError(t, anchor.UnmarshalText([]byte(info.Anchor.String())))
+		client = startAnchoredClient(t, anchor, retired, honest)
+		preferFirstNode(client)
+		if _, err := client.GetBlockTime(t.Context()); err != nil || client.getLatestNetwork().EpochHash != anchor.Hash {
+			t.Errorf("error with the anchor is %v", err)
+		}
+	})
+}
+
+// unanimousBackend serves certificates of all validators.
+type unanimousBackend struct{ *rpctest.Chain }
+
+func (b unanimousBackend) WaitForCommitChain(ctx context.Context, height Height, _ Percent, _ bool) (*api.CommitChain, error) {
+	commitChain, err := b.Chain.WaitForCommitChain(ctx, height, DefaultThreshold, false)
+	return &api.CommitChain{Certificate: b.Certify(*commitChain.GetSignedCommit(), rpctest.ValidatorCount)}, err
+}
+
+func TestThresholdAboveATransitionIsAnError(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		ledger.ReplaceKey(t, 0, "second")
+		signed := ledger.SignTransfer(0, 1, 1)
+		ledger.Order(signed)
+		client, _ := startClient(t, ledger, Config{}, unanimousBackend{ledger})
+		if _, _, err := client.GetProof(t.Context(), signed.ComputeID(ledger.Network.ChainID), rpctest.Threshold+1); !errors.Is(err, ErrThresholdUnreachable) {
+			t.Errorf("error is %v, expected ErrThresholdUnreachable", err)
+		}
+	})
+}

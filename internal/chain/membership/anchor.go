@@ -1,0 +1,58 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+// ErrAnchorExpired is wrapped by the error about an anchor whose validators may have retired over a trust period ago.
+var ErrAnchorExpired = errors.New("the anchor has expired")
+
+// CheckTrustPeriod returns an error that wraps ErrAnchorExpired if validators that were current at confirmedAt may, at the
+// time now, have been retired for so long that they no longer guard their keys. A quorum of those keys could continue its epoch.
+func (h *History) CheckTrustPeriod(confirmedAt, now chain.Timestamp) error {
+	period := time.Duration(h.GetGenesis().Parameters.GetTrustPeriodSeconds()) * time.Second
+	if now > confirmedAt.Add(period) {
+		return fmt.Errorf("%w: it was last confirmed at %s, and the trust period is %s", ErrAnchorExpired, FormatSeconds(confirmedAt.ToSeconds()), period)
+	}
+	return nil
+}
+
+// CheckThreshold returns an error that wraps ErrThresholdUnreachable if no block of epoch can be final at threshold.
+func (h *History) CheckThreshold(epoch chain.Epoch, threshold chain.Percent) error {
+	if limit := h.GetThresholdLimit(epoch); threshold > limit {
+		return fmt.Errorf("%w: a change since epoch %d is certified at only %d%%, expected %d%%; use a later anchor",
+			ErrThresholdUnreachable, h.anchor.Epoch, limit, threshold)
+	}
+	return nil
+}
+
+// GetVerifier returns the verifier of the history's signatures.
+func (h *History) GetVerifier() chain.Verifier { return h.verifier }
+
+// EncodeTransitions returns the transitions from the one to firstEpoch on, until they exceed maxBytes.
+func (h *History) EncodeTransitions(firstEpoch chain.Epoch, maxBytes int) (encoded [][]byte) {
+	entries := h.ListEntries()
+	for epoch := uint64(max(firstEpoch, 1)); epoch < uint64(len(entries)) && maxBytes > 0; epoch++ {
+		encoded = append(encoded, entries[epoch].Transition.Append(nil))
+		maxBytes -= len(encoded[len(encoded)-1])
+	}
+	return encoded
+}
+
+// AddEncodedTransitions applies AddTransition to the output of EncodeTransitions.
+func (h *History) AddEncodedTransitions(firstEpoch chain.Epoch, encoded [][]byte) error {
+	for index := range encoded {
+		transition, err := DecodeTransition(encoded[index])
+		if err == nil {
+			_, err = h.AddTransition(firstEpoch+chain.Epoch(index), transition)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

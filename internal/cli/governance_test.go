@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	"github.com/bulrush-network/bulrush/types"
+)
+
+// saveKey returns the path of the key DeriveKey(label, index), and its public key as keygen prints it.
+func (f *fixture) saveKey(label string, index int) (path, publicKey string) {
+	key := rpctest.DeriveKey(label, index)
+	path = filepath.Join(f.t.TempDir(), label+".key")
+	testutil.RequireNoError(f.t, key.Save(path))
+	return path, types.FormatPortableAddress(key.GetPublicKey())
+}
+
+// expectText checks that the output of a command, or its error unless isSuccess, contains expected.
+func (f *fixture) expectText(isSuccess bool, expected string, arguments ...string) {
+	f.t.Helper()
+	output, err := f.runCommand(arguments...)
+	if err != nil {
+		output = err.Error()
+	}
+	if (err == nil) != isSuccess || !strings.Contains(output, expected) {
+		f.t.Fatalf("%v gives %q, expected success %t and %q", arguments, output, isSuccess, expected)
+	}
+}
+
+func TestGovernanceChangeGoesFromSignerToSigner(t *testing.T) {
+	f, directory := newFixture(t), t.TempDir()
+	firstPath, first := f.saveKey("governance", 0)
+	secondPath, second := f.saveKey("governance", 1)
+	change, later, copied := filepath.Join(directory, "change.json"), filepath.Join(directory, "later.json"), filepath.Join(directory, "copy.json")
+	propose := []string{"governance", "propose", "--node", f.url, "--out"}
+	f.expectText(true, "2. Set the parameter transfer_fee to 3.", append(propose, change, "--set-governance", "2:"+first+","+second, "--set-parameter", "transfer_fee=3")...)
+	f.expectText(false, "already exists", append(propose, change, "--halt")...)
+	f.expectText(false, "(under_signed)", "governance", "submit", change, "--node", f.url)
+	f.expectText(true, "has 0 signatures", "governance", "sign", change)
+	f.expectText(true, "full control of the chain to 2 of the keys "+first, "governance", "sign", change, "--key", firstPath)
+	f.expectText(true, "It began epoch 1.", "governance", "submit", change, "--node", f.url)
+	f.expectText(false, "(replayed)", "governance", "submit", change, "--node", f.url)
+
+	for expected, action := range map[string][]string{
+		"no validator named v9": {"--remove", "v9"}, "no decimal integer": {"--set-weight", "v0=0x10"}, "cannot be changed": {"--set-parameter", "window=5"},
+		"--allow-heavy-validator": {"--set-weight", "v0=2"}, "invalid address": {"--reinstate", "v0=" + first[:len(first)-1]}, "at least one action": nil,
+	} {
+		f.expectText(false, expected, append(append(propose, later), action...)...)
+	}
+	f.expectText(true, "Governance change 1", append(propose, later, "--remove", "v3")...)
+	contents, err := os.ReadFile(later)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(copied, append([]byte("\ufeff"), bytes.ReplaceAll(contents, []byte("\n"), []byte("\r\n"))...), 0o600))
+	f.expectText(true, "Remove the validator v3.", "governance", "sign", later, "--key", firstPath)
+	f.expectText(true, "has 1 signature", "governance", "sign", copied, "--key", secondPath)
+	f.expectText(false, "different changes", "governance", "submit", later, change, "--node", f.url)
+	f.expectText(true, "with 2 signatures", "governance", "submit", later, copied, "--node", f.url)
+	f.expectJSON(true, []string{`{"epoch":2,"next_sequence":2}`}, "governance", "list", "--node", f.url)
+	f.expectJSON(true, []string{`{"name":"v0"}`, `{"name":"v1"}`, `{"name":"v2","is_banned":false}`}, "validators", "--node", f.url)
+	f.expectJSON(true, []string{`{"ready_weight":0,"required_weight":3,"total_weight":3}`}, "upgrade", "status", "--node", f.url)
+
+	contents, err = os.ReadFile(later)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(later, bytes.Replace(contents, []byte(`"v3"`), []byte(`"v2"`), 1), 0o600))
+	f.expectText(false, "(bad_signature)", "governance", "sign", later, "--key", secondPath)
+}
+
+func TestOperatorSetsItsKeyAndRotatesOffline(t *testing.T) {
+	f, change := newFixture(t), filepath.Join(t.TempDir(), "change.json")
+	nodePath, _ := f.saveKey("test", 3)
+	operatorPath, operator := f.saveKey("operator", 3)
+	newPath, newKey := f.saveKey("new", 3)
+	f.expectText(false, "0 validators", "validator", "leave", "--node", f.url, "--operator-key", operatorPath)
+	f.expectText(true, "It began epoch 1.", "validator", "set-operator-key", "--node", f.url, "--key", nodePath, "--operator-key", operator)
+	rotate := []string{"validator", "rotate-key", "--node", f.url, "--operator-key", operator, "--new-key", newPath}
+	f.expectText(false, "cannot sign", rotate...)
+	f.expectText(true, "Move the validator v3 to the consensus key "+newKey, append(rotate, "--out", change)...)
+	f.expectText(true, "has 2 signatures", "governance", "sign", change, "--key", operatorPath)
+	f.expectText(true, "It began epoch 2.", "governance", "submit", change, "--node", f.url)
+	f.expectText(true, "Withdraw the validator v3", "validator", "leave", "--node", f.url, "--operator-key", operatorPath)
+}
