@@ -103,11 +103,9 @@ func (s *submitter) recordUnprovedExpiry(claimant *node, err error) failure {
 	return failed
 }
 
-// acceptExpiry counts as progress of the route, so that the backlog of a stall drains as quickly as one that becomes final.
+// acceptExpiry counts as a success, so that the backlog of a stall drains as quickly as one that becomes final.
 func (s *submitter) acceptExpiry(claiming *attempt, result Result) {
-	now := time.Now()
-	s.recordSuccess(claiming.submission, now)
-	claiming.submission.route.progressAt = now
+	s.recordSuccess(claiming.submission, time.Now())
 	s.finishAttempt(claiming, result)
 }
 

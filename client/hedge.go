@@ -31,6 +31,8 @@ type hedgePolicy struct {
 	delay, minDelay, maxDelay, median, lowerQuartile time.Duration
 	samples                                          [latencySampleCount]time.Duration
 	sampleCount, skippedCount                        int
+	// recent holds the last samples without a hedge. They raise every estimate, or a sudden load would make each node look late.
+	recent [minSampleCount]time.Duration
 	// frontier ascends in both fields.
 	frontier []frontierPoint
 }
@@ -39,7 +41,7 @@ func newHedgePolicy() hedgePolicy {
 	return hedgePolicy{delay: initialHedgeDelay, minDelay: minHedgeDelay, maxDelay: maxHedgeDelay}
 }
 
-func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int) {
+func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int, isHedged bool) {
 	// A much quicker result than usual is that of a transfer that was submitted before.
 	if end.Sub(start) >= h.lowerQuartile/2 {
 		h.extendFrontier(start, end)
@@ -50,13 +52,20 @@ func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int) {
 	}
 	h.skippedCount, h.samples[h.sampleCount%latencySampleCount] = 0, end.Sub(start)
 	h.sampleCount++
-	samples := h.samples
+	if !isHedged {
+		copy(h.recent[1:], h.recent[:])
+		h.recent[0] = end.Sub(start)
+	}
+	samples, recent := h.samples, h.recent
 	sorted := samples[:min(h.sampleCount, latencySampleCount)]
 	slices.Sort(sorted)
 	h.lowerQuartile, h.median = sorted[len(sorted)/4], sorted[len(sorted)/2]
-	if h.sampleCount >= minSampleCount {
-		h.delay = min(max(sorted[len(sorted)*3/4]*3/2, h.minDelay), h.maxDelay)
+	if h.sampleCount < minSampleCount {
+		return
 	}
+	slices.Sort(recent[:])
+	h.lowerQuartile, h.median = max(h.lowerQuartile, recent[0]), max(h.median, recent[minSampleCount/2-1])
+	h.delay = min(max(max(sorted[len(sorted)*3/4], h.median)*3/2, h.minDelay), h.maxDelay)
 }
 
 func (h *hedgePolicy) extendFrontier(start, end time.Time) {

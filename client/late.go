@@ -13,13 +13,13 @@ const (
 	maxStallHedgeCount = 16
 )
 
-// getHedgeTime returns when the route's oldest submission is late. A route or a node with recent
+// getHedgeTime returns when the route's oldest submission is late. A node with recent
 // results has a backlog, which copies would only lengthen; that postpones the hedge.
 func (s *submitter) getHedgeTime(current *route) time.Time {
 	first := current.submissions[0]
 	delay := s.hedging.getDelay(first.hedgeCount, first.threshold)
 	start := first.sentAt
-	progressOffset := max(current.progressAt.Sub(start), first.entry.progressAt.Sub(start), 0)
+	progressOffset := max(first.entry.progressAt.Sub(start), 0)
 	return start.Add(min(max(delay, progressOffset+delay/2), maxPostponedDelays*delay))
 }
 
@@ -60,8 +60,8 @@ func (s *submitter) hedgeLateRoutes() {
 	}
 }
 
-// hedgeRoute sends the route's transfers at the node of its oldest to another: all if that
-// node is suspected, and otherwise only the first few. Earlier copies stay open.
+// hedgeRoute sends the route's transfers to another node, except those at other nodes with recent results: all
+// if the node of the oldest is suspected, and otherwise only the first few. Earlier copies stay open.
 func (s *submitter) hedgeRoute(current *route, isNodeSuspected bool, now time.Time) {
 	first := current.submissions[0]
 	late, aliveAt := first.entry, now.Add(-s.hedging.delay/2)
@@ -85,7 +85,7 @@ func (s *submitter) hedgeRoute(current *route, isNodeSuspected bool, now time.Ti
 		if !isNodeSuspected && copyCount >= maxStallHedgeCount {
 			break
 		}
-		if open.route != current || open.isWaiting || open.entry != late {
+		if open.route != current || open.isWaiting || (open.entry != late && open.entry.progressAt.After(aliveAt)) {
 			continue
 		}
 		previousCount := open.sendCount
@@ -127,10 +127,10 @@ func (s *submitter) recordProgress(successful *attempt) {
 	if now.Sub(s.progressAt) > s.retryDelay<<(maxBackoffShift-1) {
 		s.endBackoffs(now)
 	}
-	s.progressAt, current.progressAt = now, now
+	s.progressAt = now
 	// The oldest copy may have caused the result, whichever node reported it.
 	if finished.threshold <= DefaultThreshold && !finished.mayBeAccepted {
-		s.hedging.recordLatency(finished.attempts[0].startedAt, now, s.stats.InFlightCount)
+		s.hedging.recordLatency(finished.attempts[0].startedAt, now, s.stats.InFlightCount-len(s.backlog), finished.hedgeCount > 0)
 	}
 	if !isLatestCopy {
 		return // A node that drops a transfer also reports it final once another node has forwarded it.

@@ -38,7 +38,7 @@ type latencyScenario struct {
 	configureNode, injectFault func(index int, node *modelNode)
 	// stallTime stops the rounds at modelFaultTime. After faultDuration, if it is set, every node is honest again.
 	stallTime, faultDuration time.Duration
-	// maxP90 limits the mean of runCount runs, since the client chooses its nodes at random. 0 selects 1.
+	// maxP90 and maxP99 limit the mean of runCount runs, since the client chooses its nodes at random. 0 selects 1.
 	runCount int
 
 	// Every transfer must become final. A zero limit does not apply.
@@ -203,7 +203,7 @@ func listLatencyScenarios() []latencyScenario {
 		{name: "90 nodes lose the quorum", injectFault: setBehavior(90, behaviorNoQuorum), maxP99: 750 * millisecond},
 		{name: "240 nodes go silent", injectFault: setBehavior(240, behaviorSilent), maxP99: time.Second},
 		{name: "the near sites go silent", configureNode: configureSites, injectFault: setBehavior(100, behaviorSilent),
-			maxP99: 1400 * millisecond},
+			maxP99: 1200 * millisecond, runCount: 4},
 		{name: "one sender loses its nodes", rate: 500, senderCount: 1, injectFault: silenceUsedNodes},
 		{name: "one sender on 8 sites", rate: 500, senderCount: 1, configureNode: configureSites, minUsedNodeCount: 2},
 		{name: "stall of 1 s", stallTime: time.Second, maxP99: 1250 * millisecond, maxCopiesPerTransfer: 1.05},
@@ -235,30 +235,30 @@ func TestLatency(t *testing.T) {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
 			runCount := cmp.Or(scenario.runCount, 1)
-			var meanP90 time.Duration
+			var p90, p99 time.Duration
 			for range runCount {
-				meanP90 += checkRun(t, &scenario) / time.Duration(runCount)
+				report := checkRun(t, &scenario)
+				p90, p99 = p90+report.getPercentile(90)/time.Duration(runCount), p99+report.getPercentile(99)/time.Duration(runCount)
 			}
-			if meanP90 > cmp.Or(scenario.maxP90, meanP90) {
-				t.Errorf("the mean p90 of %d runs is %s, expected at most %s", runCount, meanP90, scenario.maxP90)
+			if p90 > cmp.Or(scenario.maxP90, p90) || p99 > cmp.Or(scenario.maxP99, p99) {
+				t.Errorf("the mean p90 and p99 of %d runs are %s and %s, expected at most %s and %s", runCount, p90, p99, scenario.maxP90, scenario.maxP99)
 			}
 		})
 	}
 }
 
-// checkRun applies every limit but maxP90 to one run, and returns its p90.
-func checkRun(t *testing.T, scenario *latencyScenario) time.Duration {
+// checkRun applies the limits other than maxP90 and maxP99 to one run.
+func checkRun(t *testing.T, scenario *latencyScenario) latencyReport {
 	var report latencyReport
 	synctest.Test(t, func(t *testing.T) { report = scenario.runLoad(t) })
 	p90, p99 := report.getPercentile(90), report.getPercentile(99)
 	t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name,
 		report.getPercentile(50), p90, p99, report.getPercentile(100), report.copiesPerTransfer, report.usedNodeCount,
 		report.messagesPerSecond)
-	if p99 > cmp.Or(scenario.maxP99, p99) ||
-		report.usedNodeCount < scenario.minUsedNodeCount ||
+	if report.usedNodeCount < scenario.minUsedNodeCount ||
 		report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) ||
 		report.messagesPerSecond > cmp.Or(scenario.maxMessagesPerSecond, math.Inf(1)) {
 		t.Errorf("the run exceeds a limit of %+v", scenario)
 	}
-	return p90
+	return report
 }

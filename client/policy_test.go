@@ -19,7 +19,7 @@ func TestHedgeDelayFollowsLatencyAndIgnoresASlowMinority(t *testing.T) {
 				latency = time.Hour
 			}
 			now = now.Add(time.Second)
-			policy.recordLatency(now.Add(-latency), now, 1)
+			policy.recordLatency(now.Add(-latency), now, 1, index%5 == 0)
 		}
 		if policy.delay != test.expected {
 			t.Errorf("delay for latency %s is %s, expected %s", test.latency, policy.delay, test.expected)

@@ -40,7 +40,7 @@ func (s *submitter) isOverloaded(now time.Time) bool {
 // recordOverload counts a refusal for lack of capacity, against the network and against the node.
 func (s *submitter) recordOverload(target *node, retryAfter time.Duration) {
 	s.overloadLevel += (1 - s.overloadLevel) / overloadSampleCount
-	target.recordRefusal(time.Now(), max(s.retryDelay, min(retryAfter, maxRetryAfter)))
+	target.recordRefusal(time.Now(), max(s.retryDelay, min(retryAfter, maxRetryAfter), s.hedging.median/2))
 	target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
 }
 

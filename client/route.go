@@ -39,8 +39,6 @@ type route struct {
 	postponed []*submission
 	// finalSequence is the highest sequence of a submission that has become final on this route.
 	finalSequence uint64
-	// progressAt is the time of the last final result, or zero.
-	progressAt time.Time
 
 	retry retryState
 	// failureCount counts the retries since the last final result.

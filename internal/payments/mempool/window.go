@@ -84,7 +84,8 @@ func (w *payloadWindow) recordBlock(payloadSize int, interval time.Duration) {
 		pushHistory(w.rates[:], float64(parentSize)/interval.Seconds())
 	}
 	if parentSize > 0 && parentSize <= initialWindowBytes {
-		pushHistory(w.baseIntervals[:], interval)
+		// The payload's part of the interval is unknown. It counts as up to half.
+		pushHistory(w.baseIntervals[:], interval-interval*time.Duration(parentSize)/(2*initialWindowBytes))
 	}
 	rates, baseIntervals := w.rates, w.baseIntervals
 	slices.Sort(rates[:])

@@ -93,7 +93,7 @@ func TestWindowFollowsTheTimePerByte(t *testing.T) {
 	}{
 		"short rounds":                 {50 * millisecond, 50 * millisecond, 0, targetBlockInterval},
 		"long round trips":             {300 * millisecond, 300 * millisecond, 0, 900 * millisecond},
-		"rounds slow down in the load": {50 * millisecond, 600 * millisecond, 0, 2040 * millisecond},
+		"rounds slow down in the load": {50 * millisecond, 600 * millisecond, 0, 1020 * millisecond},
 		"false block times":            {300 * millisecond, 300 * millisecond, 290 * millisecond, 900 * millisecond},
 	} {
 		window, size := newPayloadWindow(64<<20), 1<<10
