@@ -36,3 +36,29 @@ func TestValidatorRelaysShardsWhileItsJobRuns(t *testing.T) {
 		t.Error("no shard was relayed during a disk job")
 	}
 }
+
+func TestCoreRunsBesideExecutionAndStopsOnlyAfterIt(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 7)
+	scenario.MaxJobDelay = 20 * time.Millisecond
+	scenario.Faults = []Fault{{Kind: FaultPause, Nodes: []int{2}, Start: time.Second, Duration: 4 * time.Second}}
+	overlapCount, catchUpCount := 0, 0
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			isExecuting := len(sender.workers[1].jobs) != 0
+			if isExecuting && (message[0] == wire.KindUnits || message[0] == wire.KindProposal) {
+				overlapCount++
+			}
+			if sender.replica != nil && sender.replica.GetStatus().IsCatchUpActive {
+				if catchUpCount++; isExecuting {
+					t.Errorf("node %d executes a block in a job during catch-up", sender.key)
+				}
+			}
+			return false
+		}
+	}
+	requireFault(t, runChecked(t, scenario), FaultPause)
+	if overlapCount == 0 || catchUpCount == 0 {
+		t.Errorf("%d units left during an execution and %d messages during catch-up, expected some of each", overlapCount, catchUpCount)
+	}
+}
