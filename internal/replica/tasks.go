@@ -82,8 +82,8 @@ func (r *Replica) isSpeculationDue(tasks *consensus.Tasks) bool {
 	case tasks.NeedsCommits:
 		return true
 	case tasks.Build != nil || r.core.IsCollecting():
-		// A proposal attests nothing, so a leader with one processor speculates after its broadcast.
-		return r.stages.areConcurrent
+		// A proposal attests nothing, so the leader speculates after its broadcast, and builds with every processor.
+		return false
 	default:
 		return (r.stages.areConcurrent || !tasks.IsBlocking) && r.hasReached(r.stages.speculateAt)
 	}

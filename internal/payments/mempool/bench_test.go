@@ -79,7 +79,7 @@ func BenchmarkRefusal(b *testing.B) {
 
 // BenchmarkLargeBlock times one turn with 3 forwarders and two unexecuted blocks. Use -cpu to vary the processors.
 func BenchmarkLargeBlock(b *testing.B) {
-	const forwarderCount, batchSize, accountCount = 3, benchmarkBlockSize, 1_000_000
+	const forwarderCount, batchSize, accountCount = 3, 2000, 1_000_000
 	c, traffic := newCluster(b, pooltest.NewNetwork(b, 1+forwarderCount), accountCount), pooltest.NewTraffic(accountCount)
 	for range 50 {
 		c.appendBlock(pooltest.BuildPayload(b, c.ledger, traffic.GenerateTransfers(forwarderCount*batchSize)...))

@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"runtime"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
@@ -99,7 +101,7 @@ func (p *Pool) assemblePayload(reader *sourceReader, unexecuted []application.Pa
 	expectedCount := min(offeredCount, payloadLimit/typicalEntryBytes)
 	assembly := blockAssembly{
 		pool: p, unexecuted: unexecuted, builder: p.config.Ledger.NewPayloadBuilder(payloadLimit, offeredCount),
-		verifier: candidateVerifier{verifier: p.config.Verifier, batchSize: initialBatchSize},
+		verifier: candidateVerifier{verifier: p.config.Verifier, batchSize: initialBatchSize * min(runtime.GOMAXPROCS(0), maxBatchFactor)},
 		senders:  make(map[chain.PublicKey]*senderFunds, expectedCount), originals: make(map[chain.Hash]*candidate, expectedCount),
 		isDuplicated: map[duplicateKey]bool{}, freeIDCount: p.config.Ledger.GetReplayState().FreeCount,
 	}
@@ -158,20 +160,19 @@ func (p *Pool) identifyCandidates(candidates []*candidate) []replay.Status {
 
 // resolveCandidates sets the id, accounts, sender and original of each candidate, and the state of each new id.
 func (a *blockAssembly) resolveCandidates(candidates []*candidate) {
-	pool := a.pool
-	statuses := pool.identifyCandidates(candidates)
-	blockTime := pool.clock.predictTime(len(a.unexecuted))
-	var newIDs, newSenders prefixFilter
-	created := make([]senderFunds, 0, len(candidates))
+	statuses := a.pool.identifyCandidates(candidates)
+	var senders []*senderFunds
+	parallel.RunTasks(len(candidates), func() { a.resolveOriginals(candidates, statuses) }, func() { senders = a.resolveSenders(candidates) })
 	for index, offered := range candidates {
-		offered.sender, offered.original = a.senders[offered.Sender], a.originals[offered.id]
-		if offered.sender == nil {
-			created = append(created, senderFunds{spendable: offered.accounts.SenderSpendable, passIndex: a.passIndex})
-			offered.sender = &created[len(created)-1]
-			a.senders[offered.Sender] = offered.sender
-			newSenders.addKey(offered.Sender[:])
-		}
-		if offered.original == nil {
+		offered.sender = senders[index]
+	}
+}
+
+func (a *blockAssembly) resolveOriginals(candidates []*candidate, statuses []replay.Status) {
+	blockTime := a.pool.clock.predictTime(len(a.unexecuted))
+	var newIDs prefixFilter
+	for index, offered := range candidates {
+		if offered.original = a.originals[offered.id]; offered.original == nil {
 			offered.original, a.originals[offered.id] = offered, offered
 			newIDs.addKey(offered.id[:])
 			if statuses[index] != replay.Unordered || !a.isExecutable(offered, blockTime) {
@@ -183,14 +184,31 @@ func (a *blockAssembly) resolveCandidates(candidates []*candidate) {
 		if newIDs.mayContain(ordered.ID[:]) && a.originals[ordered.ID] != nil {
 			a.originals[ordered.ID].state = idUnusable
 		}
+	})
+}
+
+// resolveSenders returns the funds of each candidate's sender. It writes to no candidate.
+func (a *blockAssembly) resolveSenders(candidates []*candidate) []*senderFunds {
+	var newSenders prefixFilter
+	senders, created, fee := make([]*senderFunds, len(candidates)), make([]senderFunds, 0, len(candidates)), a.pool.fee.Load()
+	for index, offered := range candidates {
+		if senders[index] = a.senders[offered.Sender]; senders[index] == nil {
+			created = append(created, senderFunds{spendable: offered.accounts.SenderSpendable, passIndex: a.passIndex})
+			senders[index] = &created[len(created)-1]
+			a.senders[offered.Sender] = senders[index]
+			newSenders.addKey(offered.Sender[:])
+		}
+	}
+	visitUnexecuted(a.unexecuted, func(ordered *ledger.Entry) {
 		if !newSenders.mayContain(ordered.Sender[:]) {
 			return
 		}
 		// An overdraft takes everything, since an incoming payment may let it apply.
 		if funds := a.senders[ordered.Sender]; funds != nil && funds.passIndex == a.passIndex {
-			funds.spendable -= min(ordered.Amount+pool.fee.Load(), funds.spendable)
+			funds.spendable -= min(ordered.Amount+fee, funds.spendable)
 		}
 	})
+	return senders
 }
 
 // isExecutable reports whether a block with a time from the last executed one up to latestTime can order the transfer.

@@ -2,8 +2,13 @@ package mempool
 
 import "github.com/bulrush-network/bulrush/internal/replica/application"
 
-// minPreparedCount keeps the signature batches of PreparePayload efficient.
-const minPreparedCount = 64
+const (
+	// minPreparedCount keeps the signature batches of PreparePayload efficient.
+	minPreparedCount = 64
+	// A forwarder with over maxPreparedCount transfers is left to BuildPayload. Such batches come from
+	// few validators at about the same time, so a second reading would only delay the proposal.
+	maxPreparedCount = 512
+)
 
 // PreparePayload implements application.Pool. It assembles and discards a payload of the batches
 // that are new since the last call. That reads their accounts, and records the valid signatures
@@ -17,11 +22,15 @@ func (p *Pool) PreparePayload(unexecuted []application.Payload) {
 	var sources []*source
 	for peer := range p.inbox.forwarders {
 		prepared := &p.inbox.forwarders[peer]
-		if prepared.preparedPartCount < len(prepared.parts) && (prepared.preparedPartCount != 0 || !prepared.wasPrepared) {
+		if prepared.transferCount <= maxPreparedCount && prepared.preparedPartCount < len(prepared.parts) && (prepared.preparedPartCount != 0 || !prepared.wasPrepared) {
 			prepared.isVerified = append(prepared.isVerified, make([]bool, prepared.transferCount-len(prepared.isVerified))...)
 			sources = append(sources, p.inbox.newSource(peer, prepared.preparedPartCount))
 			prepared.preparedPartCount, prepared.wasPrepared = len(prepared.parts), true
 		}
+	}
+	if len(sources) == 0 {
+		p.inbox.unpreparedCount = 0
+		return
 	}
 	// The number of sources is not known yet, so each starts with the share that it has if all validators forward.
 	reader := newSourceReader(sources, max(minReadLimit, blockCapacity/len(p.inbox.forwarders))*len(sources))

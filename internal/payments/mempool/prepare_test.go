@@ -48,12 +48,23 @@ func TestReplacedBatchLosesItsPreparation(t *testing.T) {
 
 func TestRepeatedBatchesCannotProlongThePreparation(t *testing.T) {
 	c := newCluster(t, pooltest.NewNetwork(t, 4), 2000)
-	encoded := encodeTransfers(pooltest.NewFirstTransfers(0, 1000)...)
+	encoded := encodeTransfers(pooltest.NewFirstTransfers(0, maxPreparedCount)...)
 	for range 100 {
 		c.forwardBatch(0, 1, encoded)
 		c.pools[0].PreparePayload(nil)
 	}
-	if count := c.verifier.CheckCount.Load(); count != 1000 {
+	if count := c.verifier.CheckCount.Load(); count != maxPreparedCount {
 		t.Errorf("%d signatures were checked, expected those of one batch", count)
+	}
+}
+
+func TestLargeBatchIsReadOnce(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 4), 2000)
+	c.forwardBatch(0, 1, encodeTransfers(pooltest.NewFirstTransfers(0, maxPreparedCount+1)...))
+	c.pools[0].PreparePayload(nil)
+	payload, _ := c.buildPayload(0)
+	if readCount, checkCount := c.pools[0].GetStats().CandidatesTotal, c.verifier.CheckCount.Load(); len(payload.GetEntries()) != maxPreparedCount+1 ||
+		readCount != maxPreparedCount+1 || checkCount != maxPreparedCount+1 {
+		t.Errorf("read %d and checked %d transfers for %d entries, expected %d each", readCount, checkCount, len(payload.GetEntries()), maxPreparedCount+1)
 	}
 }

@@ -9,11 +9,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
-// A signature batch has initialBatchSize checks, or retryBatchSize after a failed
+// A signature batch has initialBatchSize checks for each of up to maxBatchFactor processors, or retryBatchSize after a failed
 // one, and doubles after a valid one. So the work that a forwarder wastes is
 // proportional to the valid signatures before its invalid one.
 const (
 	initialBatchSize = 1024
+	maxBatchFactor   = 8
 	retryBatchSize   = 32
 )
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -18,10 +19,14 @@ import (
 // users and must hold all their transfers through a long partition.
 const maxInFlight = 1 << 22
 
+const gcPercent = 200
+
 // Run sends the submissions and runs the readers of the client host with
 // clientIndex. It returns once every submission has a result and the readers have
 // seen those results, at the latest at the end of the drain period.
 func Run(ctx context.Context, run *record.Run, clientIndex int, recorder *record.Recorder) error {
+	// The clients allocate much and keep little.
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	submitter, err := newSubmitter(run, clientIndex)
 	if err != nil {
 		return fmt.Errorf("create the client of the load generator: %w", err)
