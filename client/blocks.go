@@ -151,7 +151,7 @@ func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) 
 		WaitMs: convert.ToMilliseconds(blockWaitTime), OmitFinalHeight: true,
 		Range: &bulrushv1.BlockRange{
 			FromHeight: uint64(blocks.From), ToHeight: uint64(blocks.To), ThresholdPercent: uint32(blocks.Threshold),
-			WithTransfers: blocks.WithTransfers, HeadersOnly: blocks.HeadersOnly,
+			WithTransfers: blocks.WithTransfers, HeadersOnly: blocks.HeadersOnly, Packed: true,
 		},
 	}))
 	if err != nil {

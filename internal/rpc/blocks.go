@@ -27,13 +27,17 @@ type blockRange struct {
 	from, to                   chain.Height
 	threshold                  chain.Percent
 	withTransfers, headersOnly bool
+	encodeBlock                func(*api.Block, *chain.Network) *bulrushv1.Block
 }
 
 func parseBlockRange(message *bulrushv1.BlockRange) (blockRange, error) {
 	threshold, err := parseThreshold(message.GetThresholdPercent())
 	blocks := blockRange{
 		from: chain.Height(max(message.GetFromHeight(), 1)), to: chain.Height(cmp.Or(message.GetToHeight(), math.MaxUint64)),
-		threshold: threshold, withTransfers: message.GetWithTransfers(), headersOnly: message.GetHeadersOnly(),
+		threshold: threshold, withTransfers: message.GetWithTransfers(), headersOnly: message.GetHeadersOnly(), encodeBlock: convert.EncodeBlock,
+	}
+	if message.GetPacked() {
+		blocks.encodeBlock = convert.EncodePackedBlock
 	}
 	if blocks.from > blocks.to {
 		err = fmt.Errorf("from_height %d is above to_height %d", blocks.from, blocks.to)
@@ -81,7 +85,7 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 		} else if err != nil {
 			return nil, convert.EncodeError(err)
 		}
-		response.Blocks = append(response.Blocks, convert.EncodeBlock(block, s.getLatestNetwork()))
+		response.Blocks = append(response.Blocks, blocks.encodeBlock(block, s.getLatestNetwork()))
 		entryCount += len(block.Entries)
 		outcomeCount += int(block.Commit.OutcomeCount)
 		if len(response.Blocks) == maxPageBlocks || entryCount >= maxPageEntries || outcomeCount >= maxPageOutcomes {
@@ -112,7 +116,7 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[bul
 		if err != nil {
 			return convert.EncodeError(err)
 		}
-		if err := sendMessage(ctx, stream, &bulrushv1.StreamBlocksResponse{Block: convert.EncodeBlock(block, s.getLatestNetwork())}); err != nil {
+		if err := sendMessage(ctx, stream, &bulrushv1.StreamBlocksResponse{Block: blocks.encodeBlock(block, s.getLatestNetwork())}); err != nil {
 			return err
 		}
 	}

@@ -109,7 +109,7 @@ func EncodeBlock(block *api.Block, network *chain.Network) *bulrushv1.Block {
 // DecodeBlock takes the height and the hash from the block's commit.
 func DecodeBlock(message *bulrushv1.Block) (*api.Block, error) {
 	commit, commitErr := proof.DecodeCommit(message.GetCommit())
-	entries, entriesErr := DecodeList(message.GetEntries(), "entries", decodeEntry)
+	entries, entriesErr := decodeBlockEntries(message)
 	return &api.Block{
 		Commit: commit, Era: chain.Era(message.GetEra()), Round: chain.Round(message.GetRound()), Proposer: chain.ValidatorIndex(message.GetProposer()),
 		Threshold: decodePercent(message.GetThresholdPercent()), Entries: entries, Header: message.GetHeader(),

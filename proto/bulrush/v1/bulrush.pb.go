@@ -2275,9 +2275,13 @@ type Block struct {
 	Header      []byte `protobuf:"bytes,9,opt,name=header,proto3" json:"header,omitempty"`
 	BlockTimeMs uint64 `protobuf:"varint,10,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
 	// The fee that the sender of each transfer has paid.
-	Fee           uint64 `protobuf:"varint,11,opt,name=fee,proto3" json:"fee,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fee uint64 `protobuf:"varint,11,opt,name=fee,proto3" json:"fee,omitempty"`
+	// With BlockRange.packed, in place of entries: the id (32 bytes) and the outcome's byte of each.
+	PackedEntries []byte `protobuf:"bytes,12,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
+	// With with_transfers too: their transfers, as in SubmitStreamRequest.
+	PackedTransfers []byte `protobuf:"bytes,13,opt,name=packed_transfers,json=packedTransfers,proto3" json:"packed_transfers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
@@ -2387,6 +2391,20 @@ func (x *Block) GetFee() uint64 {
 	return 0
 }
 
+func (x *Block) GetPackedEntries() []byte {
+	if x != nil {
+		return x.PackedEntries
+	}
+	return nil
+}
+
+func (x *Block) GetPackedTransfers() []byte {
+	if x != nil {
+		return x.PackedTransfers
+	}
+	return nil
+}
+
 type BlockRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects 1, the first block.
@@ -2396,7 +2414,9 @@ type BlockRange struct {
 	ThresholdPercent uint32 `protobuf:"varint,3,opt,name=threshold_percent,json=thresholdPercent,proto3" json:"threshold_percent,omitempty"`
 	WithTransfers    bool   `protobuf:"varint,4,opt,name=with_transfers,json=withTransfers,proto3" json:"with_transfers,omitempty"`
 	// Omits the entries, which is much cheaper for the node.
-	HeadersOnly   bool `protobuf:"varint,5,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
+	HeadersOnly bool `protobuf:"varint,5,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
+	// Requests the packed fields of Block, which cost far less. Transfers with nonces still come in entries.
+	Packed        bool `protobuf:"varint,6,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2462,6 +2482,13 @@ func (x *BlockRange) GetWithTransfers() bool {
 func (x *BlockRange) GetHeadersOnly() bool {
 	if x != nil {
 		return x.HeadersOnly
+	}
+	return false
+}
+
+func (x *BlockRange) GetPacked() bool {
+	if x != nil {
+		return x.Packed
 	}
 	return false
 }
@@ -4141,7 +4168,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\twith_path\x18\x05 \x01(\bR\bwithPath\"w\n" +
 	"\x14ReadDepositsResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.bulrush.v1.PositionedEntryR\aentries\x12(\n" +
-	"\x04next\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04next\"\xb7\x02\n" +
+	"\x04next\x18\x02 \x01(\v2\x14.bulrush.v1.PositionR\x04next\"\x89\x03\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x10\n" +
@@ -4154,7 +4181,9 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x06header\x18\t \x01(\fR\x06header\x12\"\n" +
 	"\rblock_time_ms\x18\n" +
 	" \x01(\x04R\vblockTimeMs\x12\x10\n" +
-	"\x03fee\x18\v \x01(\x04R\x03fee\"\xc1\x01\n" +
+	"\x03fee\x18\v \x01(\x04R\x03fee\x12%\n" +
+	"\x0epacked_entries\x18\f \x01(\fR\rpackedEntries\x12)\n" +
+	"\x10packed_transfers\x18\r \x01(\fR\x0fpackedTransfers\"\xd9\x01\n" +
 	"\n" +
 	"BlockRange\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
@@ -4162,7 +4191,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12+\n" +
 	"\x11threshold_percent\x18\x03 \x01(\rR\x10thresholdPercent\x12%\n" +
 	"\x0ewith_transfers\x18\x04 \x01(\bR\rwithTransfers\x12!\n" +
-	"\fheaders_only\x18\x05 \x01(\bR\vheadersOnly\"\x8c\x01\n" +
+	"\fheaders_only\x18\x05 \x01(\bR\vheadersOnly\x12\x16\n" +
+	"\x06packed\x18\x06 \x01(\bR\x06packed\"\x8c\x01\n" +
 	"\x11ReadBlocksRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.bulrush.v1.BlockRangeR\x05range\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12*\n" +
