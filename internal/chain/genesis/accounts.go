@@ -174,6 +174,8 @@ func readAccountsFile(path string, expected AccountsSummary, yield func(Account,
 		return err
 	}
 	defer file.Close()
+	// The file is read once, and its pages would displace those of the ledger.
+	defer fileio.EvictCache(file)
 	information, err := file.Stat()
 	if err != nil {
 		return err

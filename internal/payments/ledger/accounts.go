@@ -79,11 +79,28 @@ type TransferAccounts struct {
 	SenderSpendable uint64
 }
 
+// AccountHints has, for the sender and the recipient, the index plus 1 that some node has found, or 0.
+type AccountHints [2]uint32
+
+// GetHints returns the hints that spare another node the search for a.
+func (a *TransferAccounts) GetHints() AccountHints {
+	return AccountHints{uint32(a.SenderIndex + 1), uint32(a.RecipientIndex + 1)}
+}
+
 // FindAccounts returns the accounts of each transfer. A closed or damaged ledger has no accounts.
 func (l *Ledger) FindAccounts(transfers []*transfer.Transfer) []TransferAccounts {
+	return l.FindHintedAccounts(transfers, func(int) AccountHints { return AccountHints{} })
+}
+
+// FindHintedAccounts is FindAccounts. It does not search the address index for an account whose hint is right.
+func (l *Ledger) FindHintedAccounts(transfers []*transfer.Transfer, getHints func(position int) AccountHints) []TransferAccounts {
 	found := make([]TransferAccounts, len(transfers))
 	for first := 0; first < len(transfers); first += readBatchSize {
 		end := min(first+readBatchSize, len(transfers))
+		for position := first; position < end; position++ {
+			hints := getHints(position)
+			found[position] = TransferAccounts{SenderIndex: AccountIndex(hints[0] - 1), RecipientIndex: AccountIndex(hints[1] - 1)}
+		}
 		findBatch := func(*accountTable) error { return l.findBatchAccounts(found[first:end], transfers[first:end]) }
 		if l.readTable(findBatch) != nil {
 			return slices.Repeat([]TransferAccounts{{SenderIndex: NoAccount, RecipientIndex: NoAccount}}, len(transfers))
@@ -92,14 +109,16 @@ func (l *Ledger) FindAccounts(transfers []*transfer.Transfer) []TransferAccounts
 	return found
 }
 
+// findBatchAccounts takes the indexes in found as hints.
 func (l *Ledger) findBatchAccounts(found []TransferAccounts, transfers []*transfer.Transfer) error {
 	var addresses [prefetchBatchSize]*chain.PublicKey
 	var indexes indexBatch
 	count := len(transfers)
 	for position, searched := range transfers {
 		addresses[position], addresses[count+position] = &searched.Sender, &searched.Recipient
+		indexes[position], indexes[count+position] = found[position].SenderIndex, found[position].RecipientIndex
 	}
-	if err := l.table.findAccounts(indexes[:2*count], addresses[:2*count]); err != nil {
+	if err := l.table.correctIndexes(indexes[:2*count], addresses[:2*count]); err != nil {
 		return err
 	}
 	var reads recordReads
@@ -117,6 +136,32 @@ func (l *Ledger) findBatchAccounts(found []TransferAccounts, transfers []*transf
 		}
 	}
 	return nil
+}
+
+// correctIndexes is findAccounts, but keeps each element of indexes that is right.
+func (t *accountTable) correctIndexes(indexes []AccountIndex, addresses []*chain.PublicKey) error {
+	t.layout.prefetchAddresses(indexes)
+	var searched [prefetchBatchSize]*chain.PublicKey
+	var positions [prefetchBatchSize]int
+	count := 0
+	for position, index := range indexes {
+		var stored chain.PublicKey
+		if index < t.accountCount {
+			if err := t.readAddress(index, &stored); err != nil {
+				return err
+			} else if stored == *addresses[position] {
+				continue
+			}
+		}
+		searched[count], positions[count] = addresses[position], position
+		count++
+	}
+	var found indexBatch
+	err := t.findAccounts(found[:count], searched[:count])
+	for number, position := range positions[:count] {
+		indexes[position] = found[number]
+	}
+	return err
 }
 
 // StreamAccounts yields every account in index order. The balances belong to

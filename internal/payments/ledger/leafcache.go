@@ -163,13 +163,14 @@ func (c *leafCache) mergeLeaves(leaves *chunkLeaves) (hash chain.Hash) {
 	return hash
 }
 
-// prefetchLeaves loads the start of each of leaves, which are those of the chunk that starts with the account first.
+// prefetchLeaves loads both ends of each of leaves, which are those of the chunk that starts with the account first.
 func (y *layout) prefetchLeaves(first AccountIndex, leaves []int) {
-	for batch := range slices.Chunk(leaves, prefetchBatchSize) {
+	for batch := range slices.Chunk(leaves, prefetchBatchSize/2) {
 		var indexes indexBatch
 		for position, leaf := range batch {
-			indexes[position] = first + AccountIndex(leaf*recordsPerLeaf)
+			start := first + AccountIndex(leaf*recordsPerLeaf)
+			indexes[2*position], indexes[2*position+1] = start, start+recordsPerLeaf-1
 		}
-		y.prefetchRecords(indexes[:len(batch)])
+		y.prefetchRecords(indexes[:2*len(batch)])
 	}
 }

@@ -1,31 +1,55 @@
 package ledger
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 )
 
-// requestAccounts starts the disk reads for the addresses of entries, and then for their records if they will be executed.
-// The disk then has a whole block's reads in its queue, and reads the records while the block waits for its votes and signature checks.
-// It does nothing while the page cache holds the state.
+// requestStepSize is the number of accounts after whose requests a goroutine on the same processor may run.
+const requestStepSize = 16
+
+// requestAccounts starts the disk reads for the addresses of entries, so that the disk has those of a whole block in its queue.
+// If includesRecords is set, a goroutine then requests their records, which arrive while the block waits for its
+// vote and its signature checks. It does nothing while the page cache holds the state.
 func (l *Ledger) requestAccounts(entries []Entry, includesRecords bool) {
 	var prefetcher statefile.Prefetcher
 	if !prefetcher.StartRequests(&l.store.missTracker) {
 		return
 	}
-	var buffer indexBatch
-	for _, isRecords := range [...]bool{false, true} {
-		for batch := range slices.Chunk(entries, readBatchSize) {
-			// The read that follows reports any error.
-			_ = l.readTable(func(table *accountTable) error {
-				if !isRecords {
-					table.layout.addAddresses(&prefetcher, buffer.listAccounts(batch))
-				} else if includesRecords {
-					table.layout.addRecords(&prefetcher, buffer.listAccounts(batch))
-				}
-				return nil
-			})
-		}
+	indexes := make([]AccountIndex, 0, 2*len(entries))
+	for index := range entries {
+		indexes = append(indexes, entries[index].SenderIndex, entries[index].RecipientIndex)
 	}
+	for batch := range slices.Chunk(indexes, prefetchBatchSize) {
+		// The read that follows reports any error.
+		_ = l.readTable(func(table *accountTable) error {
+			table.layout.addAddresses(&prefetcher, batch)
+			return nil
+		})
+	}
+	if includesRecords {
+		go l.requestRecords(indexes)
+	}
+}
+
+// requestRecords overwrites indexes.
+func (l *Ledger) requestRecords(indexes []AccountIndex) {
+	var prefetcher statefile.Prefetcher
+	prefetcher.StartRequests(&l.store.missTracker)
+	for batch := range slices.Chunk(indexes, requestStepSize) {
+		runtime.Gosched()
+		_ = l.readTable(func(table *accountTable) error {
+			table.layout.addRecords(&prefetcher, slices.DeleteFunc(batch, table.isInOverlay))
+			return nil
+		})
+	}
+}
+
+func (t *accountTable) isInOverlay(index AccountIndex) bool {
+	return index != NoAccount && slices.ContainsFunc(t.overlays, func(changes *overlay) bool {
+		_, found := changes.records.getRecord(index)
+		return found
+	})
 }

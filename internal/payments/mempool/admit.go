@@ -201,6 +201,7 @@ func (a *admission) decideTransfer(index int) (Verdict, api.Reason) {
 	}
 	pool.insertEntry(&entry{
 		Transfer: *offered, id: id, sender: owner, connectionID: a.ConnectionID, height: pool.executedHeight, isOverdraft: isOverdraft,
+		hints: a.accounts[index].GetHints(),
 	})
 	return VerdictQueued, ""
 }

@@ -25,6 +25,7 @@ type candidate struct {
 	source   *source
 	sender   *senderFunds
 	id       chain.Hash
+	hints    ledger.AccountHints
 	accounts ledger.TransferAccounts
 	// original is the first candidate with the same id. The id does not cover the signature.
 	original *candidate
@@ -148,7 +149,8 @@ func (p *Pool) identifyCandidates(candidates []*candidate) []replay.Status {
 			transfers[index] = &candidates[index].Transfer
 		}
 		transfer.ComputeIDs(ids[first:end], p.config.Network.ChainID, func(index int) *transfer.Transfer { return transfers[first+index] })
-		for index, accounts := range p.config.Ledger.FindAccounts(transfers[first:end]) {
+		getHints := func(index int) ledger.AccountHints { return candidates[first+index].hints }
+		for index, accounts := range p.config.Ledger.FindHintedAccounts(transfers[first:end], getHints) {
 			offered := candidates[first+index]
 			offered.id, offered.accounts, keys[first+index] = ids[first+index], accounts, offered.GetKey(ids[first+index])
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -166,7 +167,7 @@ func TestObserverBatchIsASubmission(t *testing.T) {
 
 func TestBatchGoldenVector(t *testing.T) {
 	encoded := encodeTransfers(pooltest.NewSequence(1, 7, 2)...)
-	const expected = "33cd296ebe0688cc6636ddca919ad408a53c8bb824895a4a01dc18e490358aef"
+	const expected = "29c9640ea75068edd64c669c20511f4809d0e12838452a124e3c60cf3b0fc0fa"
 	if digest := sha256.Sum256(encoded); hex.EncodeToString(digest[:]) != expected ||
 		!bytes.HasPrefix(encoded, []byte{3, 0, 2}) {
 		t.Errorf("the batch starts with %x and has the digest %x, expected 030002 and %s", encoded[:3], digest, expected)
@@ -174,10 +175,30 @@ func TestBatchGoldenVector(t *testing.T) {
 	largest := make([]*entry, maxForwardLimit)
 	for index := range largest {
 		largest[index] = &entry{Transfer: transfer.Transfer{Amount: transfer.MaxAmount, ExpiresAt: transfer.MaxExpiry >> (index % 2), MaxFee: transfer.MaxAmount - uint64(index)}}
+		largest[index].hints = ledger.AccountHints{genesis.MaxAccounts, genesis.MaxAccounts}
 		testutil.RequireNoError(t, largest[index].Reference.UnmarshalText(make([]byte, types.MaxReferenceSize)))
 	}
 	if size := len(encodeBatch(largest, 1<<20)); size != MaxForwardBytes || size > transport.MaxMessageSize/2 {
 		t.Errorf("the largest batch has %d bytes, expected %d", size, MaxForwardBytes)
+	}
+}
+
+// readEntries reads batch as a leader does.
+func readEntries(batch packedBatch) (entries []*entry) {
+	forwarded := source{unreadParts: []packedBatch{batch}}
+	for read := (candidate{}); len(entries) < batch.count && forwarded.readCandidate(&read); {
+		entries = append(entries, &entry{Transfer: read.Transfer, hints: read.hints})
+	}
+	return entries
+}
+
+func TestForwardHasTheAccountIndexes(t *testing.T) {
+	c := newCluster(t, pooltest.NewNetwork(t, 1), 10)
+	c.pools[0].Admit(Submission{Transfers: []transfer.Transfer{pooltest.NewTransfer(1, 2, 3, 0)}})
+	batch, err := unwrapBatch(c.pools[0].CollectForward(nil))
+	testutil.RequireNoError(t, err)
+	if entries := readEntries(batch); len(entries) != 1 || entries[0].hints != (ledger.AccountHints{2, 3}) {
+		t.Errorf("the batch has the entries %+v, expected one with the hints 2 and 3", entries)
 	}
 }
 
@@ -194,9 +215,8 @@ func FuzzHandleForward(f *testing.F) {
 		if handleErr := c.pools[0].HandleForward(1, encoded); (handleErr == nil) != (err == nil) || (err != nil && !errors.Is(handleErr, chain.ErrInvalid)) {
 			t.Fatalf("HandleForward returned %v and unwrapBatch %v", handleErr, err)
 		}
-		transfers, decodeErr := batch.decodeTransfers()
-		if err == nil && decodeErr == nil && batch.omittedCount == 0 && len(encoded) > 0 &&
-			!bytes.Equal(encodeTransfers(transfers...), encoded) {
+		_, decodeErr := batch.decodeTransfers()
+		if err == nil && decodeErr == nil && len(encoded) > 0 && !bytes.Equal(encodeBatch(readEntries(batch), batch.omittedCount), encoded) {
 			t.Fatal("the batch has a second encoding")
 		}
 		c.buildPayload(0)

@@ -101,6 +101,7 @@ type entry struct {
 	id           chain.Hash
 	sender       *sender
 	connectionID uint64
+	hints        ledger.AccountHints
 	// height is the pool's executedHeight at admission.
 	height chain.Height
 	// heldTurn is the turn whose leader is expected to propose the entry, or 0.

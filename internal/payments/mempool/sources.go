@@ -45,7 +45,7 @@ func (s *source) readCandidate(read *candidate) bool {
 	s.readCount++
 	read.source = s
 	if s.local != nil {
-		read.Transfer, read.isVerified = s.local[index].Transfer, true
+		read.Transfer, read.hints, read.isVerified = s.local[index].Transfer, s.local[index].hints, true
 		return true
 	}
 	if index == s.partEnd {
@@ -54,6 +54,7 @@ func (s *source) readCandidate(read *candidate) bool {
 		s.unreadParts, s.partEnd = s.unreadParts[1:], index+part.count
 	}
 	s.compact.ReadTransfer(&s.reader, &read.Transfer)
+	read.hints = readHints(&s.reader)
 	read.sourceIndex, read.isVerified = int32(index), index < len(s.isVerified) && s.isVerified[index]
 	s.isInvalid = s.isInvalid || s.reader.Err() != nil
 	return !s.isInvalid
