@@ -103,14 +103,15 @@ func VerifyInclusion(commit *chain.Commit, id chain.Hash, outcome transfer.Outco
 // VerifyEntries checks that block has exactly the entries that its commit covers.
 func VerifyEntries(chainID chain.Hash, block *api.Block) error {
 	commit := &block.Commit
-	leaves := make([]chain.Hash, len(block.Entries))
+	leaves, outcomes := make([]chain.Hash, len(block.Entries)), make([]transfer.Outcome, len(block.Entries))
 	for index := range block.Entries {
 		entry := &block.Entries[index]
 		if err := VerifyEntry(chainID, entry); err != nil {
 			return err
 		}
-		leaves[index] = transfer.HashLeaf(entry.ID, entry.Outcome)
+		leaves[index], outcomes[index] = entry.ID, entry.Outcome
 	}
+	transfer.HashLeaves(leaves, leaves, outcomes)
 	if transfer.ReduceToRoot(leaves) != commit.OutcomeRoot {
 		return fmt.Errorf("%w: the %d transfers of the block at height %d do not match its outcome root", chain.ErrInvalid, len(leaves), commit.Height)
 	}

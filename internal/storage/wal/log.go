@@ -29,8 +29,8 @@ const (
 	// A batch header holds the salt, its own offset, the length and checksum of the body, and a checksum.
 	batchHeaderSize = 8 + 8 + 4 + 4 + 4
 	syncMarkerSize  = 8 + 4 + 4
-	// maxRetainedBuffer limits the batch buffer that is kept between calls to Sync.
-	maxRetainedBuffer = 1 << 20
+	// maxRetainedBuffer limits the batch buffer that is kept between calls to Sync. It covers the largest payload.
+	maxRetainedBuffer = 3 << 20
 	// cachedLogBytes covers the page that the next batch continues. Only a start reads the log.
 	cachedLogBytes = 64 << 10
 	// A write ends at a multiple of pageSize, because the kernel reads a page that is partly overwritten.
