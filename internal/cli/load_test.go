@@ -31,13 +31,16 @@ func TestLoadRefusesInvalidRunsBeforeItSends(t *testing.T) {
 	}
 }
 
-func TestLoadCostsOnlyFeesAndReturnsEarlierFunds(t *testing.T) {
+func TestLoadCostsOnlyFeesAndReturnsOnlyProvedEarlierFunds(t *testing.T) {
 	f := newPaymentFixture(t)
-	f.expectJSON(true, formatLine(`{"offered":20,"final":20,"applied":20,"failures":{}}`), f.buildLoadArguments()...)
-	// In the fixture each of the 4 accounts starts with funds, as after a killed run. It has one funding and one refund.
-	const expectedBalance = 5*rpctest.InitialBalance - 20 - 2*4
-	if account, _ := f.ledger.GetAccount(t.Context(), rpctest.DeriveKey("account", 0).GetPublicKey()); account.Balance != expectedBalance {
-		t.Errorf("the key's balance is %d, expected %d", account.Balance, expectedBalance)
+	// The fixture reports funds for each of the 4 accounts, as after a killed run, but proves them only after their first entry.
+	const fees = 20 + 2*4
+	for _, expected := range []uint64{rpctest.InitialBalance - fees, 5*rpctest.InitialBalance - 2*fees} {
+		expected -= 4 * f.ledger.Network.Parameters.MinimumBalance // That stays locked.
+		f.expectJSON(true, formatLine(`{"offered":20,"final":20,"applied":20,"failures":{}}`), f.buildLoadArguments()...)
+		if account, _ := f.ledger.GetAccount(t.Context(), rpctest.DeriveKey("account", 0).GetPublicKey()); account.Balance != expected {
+			t.Errorf("the key's balance is %d, expected %d", account.Balance, expected)
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,6 +26,8 @@ import (
 const (
 	journalSuffix    = ".journal"
 	progressBarWidth = 40
+	// payGCPercent keeps a large file near its live size. The rows have no pointers, so a collection does not scan them.
+	payGCPercent = 40
 )
 
 // bulkPayment is one run of the pay command.
@@ -71,6 +74,7 @@ func newPayCommand() *cobra.Command {
 }
 
 func (p *bulkPayment) payFile(connected *client.Client, network *client.Network, key *client.Key) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(payGCPercent))
 	file, err := os.Open(p.csvPath)
 	if err != nil {
 		return fmt.Errorf("--csv: %w", err)

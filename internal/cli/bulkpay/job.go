@@ -48,9 +48,10 @@ type Job struct {
 	// mutex guards the remaining fields while batches are open.
 	mutex   sync.Mutex
 	journal *journal
-	// records and reasons are indexed like Rows. A proved expiry clears the row's record.
-	records    []record
-	reasons    []client.Reason
+	// records is indexed like Rows. A proved expiry clears the row's record.
+	records []record
+	// reasons has the rows whose last submission ended without a result.
+	reasons    map[int]client.Reason
 	finalCount int
 }
 
@@ -64,7 +65,7 @@ func OpenJob(config Config) (*Job, error) {
 	}
 	config.Threshold = max(config.Threshold, opened.header.Threshold)
 	opened.header.Threshold = config.Threshold
-	job := &Job{Config: config, journal: opened, records: records, reasons: make([]client.Reason, len(records))}
+	job := &Job{Config: config, journal: opened, records: records, reasons: map[int]client.Reason{}}
 	job.finalCount = len(job.selectRows(job.isFinal))
 	return job, nil
 }
@@ -90,7 +91,7 @@ func (j *Job) selectRows(isSelected func(*record) bool) (indexes []int) {
 
 // PayRows resolves the stored transfers, and then checks and pays the remaining rows. It returns nil once every row is final.
 func (j *Job) PayRows(ctx context.Context) error {
-	if err := j.sendBatches(ctx, j.selectRows(j.isPending), j.submitBatch); err != nil {
+	if err := j.sendBatches(ctx, j.selectRows(j.isPending), j.resubmitBatch); err != nil {
 		return err
 	}
 	for passCount := 0; ; passCount++ {
@@ -131,7 +132,7 @@ func (j *Job) sendBatches(ctx context.Context, indexes []int, sendBatch func(con
 }
 
 func (j *Job) signAndSubmitBatch(ctx context.Context, indexes []int) error {
-	wallet, signedRecords := j.Client.NewWallet(j.Key), make([]record, 0, len(indexes))
+	wallet, transfers := j.Client.NewWallet(j.Key), make([]client.Transfer, 0, len(indexes))
 	for _, index := range indexes {
 		row := &j.Rows[index]
 		signed, err := retryQuery(ctx, j, func(ctx context.Context) (client.Transfer, error) {
@@ -140,47 +141,54 @@ func (j *Job) signAndSubmitBatch(ctx context.Context, indexes []int) error {
 		if err != nil {
 			return fmt.Errorf("sign line %d: %w", row.Line, err)
 		}
-		signedRecords = append(signedRecords, record{
-			RowIndex: uint32(index), PaymentID: signed.PaymentID, ExpiresAt: signed.ExpiresAt, MaxFee: signed.MaxFee, Signature: signed.Signature,
-		})
+		transfers = append(transfers, signed)
 	}
-	if err := j.storeRecords(signedRecords); err != nil {
+	if err := j.storeTransfers(indexes, transfers); err != nil {
 		return fmt.Errorf("store the signed transfers: %w", err)
 	}
-	return j.submitBatch(ctx, indexes)
+	return j.submitBatch(ctx, indexes, transfers)
 }
 
-func (j *Job) storeRecords(signedRecords []record) error {
+func (j *Job) storeTransfers(indexes []int, transfers []client.Transfer) error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	for index := range signedRecords {
-		added := &signedRecords[index]
-		j.journal.appendRecord(added)
-		j.records[added.RowIndex] = *added
+	for position, index := range indexes {
+		signed := &transfers[position]
+		j.records[index] = record{RowIndex: uint32(index), PaymentID: signed.PaymentID, ExpiresAt: signed.ExpiresAt, MaxFee: signed.MaxFee}
+		j.journal.appendRecord(&j.records[index])
 	}
 	return j.journal.commitRecords()
 }
 
+// resubmitBatch sends the transfers of an earlier run. Ed25519 is deterministic, so they get the same signatures.
+func (j *Job) resubmitBatch(ctx context.Context, indexes []int) error {
+	transfers := make([]client.Transfer, len(indexes))
+	for position, index := range indexes {
+		transfers[position] = j.buildTransfer(index)
+		transfers[position].Sign(j.Network.ChainID, j.Key)
+	}
+	return j.submitBatch(ctx, indexes, transfers)
+}
+
+// buildTransfer returns the row's stored transfer, without its signature.
 func (j *Job) buildTransfer(index int) client.Transfer {
 	row, state := &j.Rows[index], &j.records[index]
 	return client.Transfer{
 		Sender: j.Key.GetPublicKey(), Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference,
-		PaymentID: state.PaymentID, ExpiresAt: state.ExpiresAt, MaxFee: state.MaxFee, Signature: state.Signature,
+		PaymentID: state.PaymentID, ExpiresAt: state.ExpiresAt, MaxFee: state.MaxFee,
 	}
 }
 
 // submitBatch sends stored transfers, and returns an error unless each is final or expired.
-func (j *Job) submitBatch(ctx context.Context, indexes []int) (err error) {
-	transfers := make([]client.Transfer, 0, len(indexes))
-	for _, index := range indexes {
-		transfers = append(transfers, j.buildTransfer(index))
-	}
+func (j *Job) submitBatch(ctx context.Context, indexes []int, transfers []client.Transfer) (err error) {
 	results := j.Client.SubmitMany(ctx, transfers, client.SubmitOptions{Threshold: j.Threshold, Timeout: j.Timeout})
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	for position, index := range indexes {
 		result, state := &results[position], &j.records[index]
-		j.reasons[index] = result.Reason
+		if !result.IsTerminal() {
+			j.reasons[index] = result.Reason
+		}
 		switch {
 		case result.Status == client.StatusFinal:
 			state.Outcome, state.Threshold, state.Height, state.TimeMillis, state.Fee = result.Outcome, result.Threshold, result.Height, result.Time.UnixMilli(), result.Fee

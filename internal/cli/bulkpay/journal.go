@@ -1,6 +1,7 @@
 package bulkpay
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -46,15 +47,14 @@ type journalHeader struct {
 // record is the state of one row. The last record of a row replaces the earlier ones.
 type record struct {
 	RowIndex uint32
-	// These fields complete the row to a signed transfer. ExpiresAt is 0 in a row that has none.
-	PaymentID, ExpiresAt, MaxFee uint64
-	Signature                    client.Signature
 	// These fields are 0 until the transfer is final.
 	Outcome    client.Outcome
 	Threshold  client.Percent
 	Height     client.Height
 	TimeMillis int64
 	Fee        uint64
+	// These fields complete the row to a transfer, whose id does not depend on its signature. ExpiresAt is 0 in a row that has none.
+	PaymentID, ExpiresAt, MaxFee uint64
 }
 
 // journalFile is the part of os.File that a journal uses.
@@ -123,22 +123,22 @@ func (j *journal) readRecords(identity journalIdentity) ([]record, error) {
 	if err := j.header.Identity.checkRerun(identity); err != nil {
 		return nil, err
 	}
-	body, err := io.ReadAll(io.NewSectionReader(j.file, int64(headerSize), int64(j.header.RecordCount)*int64(recordSize)))
-	if err != nil {
-		return nil, err
-	}
-	if uint64(len(body)/recordSize) != j.header.RecordCount || crc32.ChecksumIEEE(body) != j.header.RecordsChecksum {
-		return nil, errors.New("it is truncated or damaged; " + damageAdvice)
-	}
-	for ; len(body) > 0; body = body[recordSize:] {
+	checksum := crc32.NewIEEE()
+	body := bufio.NewReader(io.TeeReader(io.NewSectionReader(j.file, int64(headerSize), int64(j.header.RecordCount)*int64(recordSize)), checksum))
+	for range j.header.RecordCount {
 		var decoded record
-		_, _ = binary.Decode(body, binary.BigEndian, &decoded) // The buffer is large enough.
+		if err = binary.Read(body, binary.BigEndian, &decoded); err != nil {
+			break
+		}
 		if decoded.RowIndex >= identity.RowCount {
-			return nil, fmt.Errorf("a record has the row index %d, expected less than %d", decoded.RowIndex, identity.RowCount)
+			return nil, errors.New("a record is damaged; " + damageAdvice)
 		}
 		records[decoded.RowIndex] = decoded
 	}
-	return records, nil
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || (err == nil && checksum.Sum32() != j.header.RecordsChecksum) {
+		return nil, errors.New("it is truncated or damaged; " + damageAdvice)
+	}
+	return records, err
 }
 
 func (i journalIdentity) checkRerun(rerun journalIdentity) error {

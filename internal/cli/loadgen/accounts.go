@@ -84,7 +84,10 @@ func (g *Generator) readAccounts(ctx context.Context, trusting *client.Client) (
 	group.SetLimit(maxConcurrentQueries)
 	for index := range g.accounts {
 		group.Go(func() (err error) {
-			states[index], err = trusting.GetAccount(ctx, g.accounts[index].address)
+			// A false existence or a false zero costs at most a failed run, but the refund must not exceed the true balance.
+			if states[index], err = trusting.GetAccount(ctx, g.accounts[index].address); err == nil && states[index].SpendableBalance != 0 {
+				states[index], err = g.Client.GetAccount(ctx, g.accounts[index].address)
+			}
 			return err
 		})
 	}
