@@ -70,11 +70,12 @@ type handler struct {
 	overviewTime time.Time
 }
 
-// AddRoutes serves the overview at / and the transfer lookup at /transfer.
+// AddRoutes serves the overview at /, and the lookups at /transfer and /account.
 func AddRoutes(routes *http.ServeMux, config Config) {
 	h := &handler{Config: config}
 	routes.HandleFunc("GET /{$}", h.serveOverview)
 	routes.HandleFunc("GET /transfer", h.serveLookup)
+	routes.HandleFunc("GET /account", h.serveAccount)
 	routes.HandleFunc("GET /refresh.js", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "text/javascript; charset=utf-8")
 		_, _ = writer.Write(refreshScript)
