@@ -1,18 +1,20 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -64,27 +66,35 @@ func (c *Client) GetAccount(ctx context.Context, address Address) (Account, erro
 	return exportAccount(c.getLatestNetwork(), address, &latest.state.Account), err
 }
 
-// HasAccount returns the Exists of GetAccount. An account is never closed, so one node's proof of any
-// state shows that it exists. Calls are spread over the nodes, and only an absence takes a fresh read.
-func (c *Client) HasAccount(ctx context.Context, address Address) (bool, error) {
-	policy := queryPolicy{preferred: new(atomic.Pointer[node]), hedgeDelay: c.stragglerTimeout}
-	exists, _ := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (bool, error) { // GetAccount repeats a failure.
-		response, err := target.getService().GetAccount(ctx, connect.NewRequest(&bulrushv1.GetAccountRequest{Address: address.String(), WithProof: !c.skipProofs}))
-		if err != nil {
-			return false, err
+// HasAccounts returns the Exists of GetAccount for up to 256 addresses. An account is never closed, so one node's
+// proof of any state shows that it exists. Calls are spread over the nodes, and only an absence takes a fresh read.
+func (c *Client) HasAccounts(ctx context.Context, addresses []Address) ([]bool, error) {
+	request := &bulrushv1.FindAccountsRequest{Addresses: convert.EncodeList(addresses, func(address *Address) string { return address.String() }), WithProof: !c.skipProofs}
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), hedgeDelay: defaultStragglerTimeout}
+	exists, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) ([]bool, error) {
+		response, err := callMethod(ctx, target.getService().FindAccounts, request)
+		exists := make([]bool, len(addresses))
+		for index := 0; index < min(len(addresses), len(response.GetAccounts())) && err == nil; index++ {
+			report := latestReport{GetAccountResponse: response.GetAccounts()[index], source: target}
+			if exists[index] = report.GetExists(); exists[index] && !c.skipProofs {
+				err = c.proveReport(ctx, latestQuery{address: addresses[index], withProof: true}, &report)
+				exists[index] = report.state.Exists
+			}
 		}
-		if c.skipProofs || !response.Msg.GetExists() {
-			return response.Msg.GetExists(), nil
-		}
-		report := latestReport{GetAccountResponse: response.Msg, source: target}
-		err = c.proveReport(ctx, latestQuery{address: address, withProof: true}, &report)
-		return exportAccount(c.getLatestNetwork(), address, &report.state.Account).Exists, err
+		return exists, err
 	})
-	if exists {
-		return true, nil
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxOpenProofGroupCount)
+	for index := range exists {
+		if !exists[index] {
+			reads.Go(func() error {
+				account, err := c.GetAccount(ctx, addresses[index])
+				exists[index] = account.Exists
+				return err
+			})
+		}
 	}
-	account, err := c.GetAccount(ctx, address)
-	return account.Exists, err
+	return exists, cmp.Or(err, reads.Wait())
 }
 
 func (c *Client) findLatestState(ctx context.Context, address Address) (latestReport, error) {
@@ -136,9 +146,9 @@ func (c *Client) findEnclosingStates(ctx context.Context, address Address, heigh
 // fetchEnclosingStates returns the nearest states at or below and at or above height that target can prove.
 // If it has no earlier one, that is zero, which has the right EntryCount for height 0.
 func (c *Client) fetchEnclosingStates(ctx context.Context, target *node, address Address, height Height) (earlier, later provedState, _ error) {
-	response, err := target.getService().GetAccountProofs(ctx, connect.NewRequest(&bulrushv1.GetAccountProofsRequest{
+	response, err := callMethod(ctx, target.getService().GetAccountProofs, &bulrushv1.GetAccountProofsRequest{
 		Address: address.String(), Height: uint64(height),
-	}))
+	})
 	if err != nil {
 		return earlier, later, err
 	}
@@ -150,10 +160,10 @@ func (c *Client) fetchEnclosingStates(ctx context.Context, target *node, address
 		return verifyState(&proved.commit, address, message.GetProof())
 	}
 	var earlierErr error
-	if message := response.Msg.GetEarlier(); message != nil {
+	if message := response.GetEarlier(); message != nil {
 		earlier, earlierErr = verifyMessage(message)
 	}
-	later, err = verifyMessage(response.Msg.GetLater())
+	later, err = verifyMessage(response.GetLater())
 	if err = errors.Join(earlierErr, err); err == nil && (earlier.Height > height || later.Height < height) {
 		err = fmt.Errorf("%w: the states at heights %d and %d do not enclose height %d", ErrInvalid, earlier.Height, later.Height, height)
 	}

@@ -36,15 +36,13 @@ type BalanceProof struct {
 func exportBalance(network *chain.Network, balance *proof.Balance, statement *proof.Statement) *BalanceProof {
 	exported := &BalanceProof{
 		Account: exportAccount(network, balance.Address, &statement.Closing), Address: balance.Address,
-		At: exportTime(balance.Closing.Time), Balances: slices.Clone(statement.Balances), verified: balance, statement: statement,
+		At: exportTime(balance.Closing.Time), Entries: exportHistoryEntries(network, statement.Entries),
+		Balances: slices.Clone(statement.Balances), verified: balance, statement: statement,
 	}
 	if balance.Opening != nil {
 		if exported.Opening = new(exportAccount(network, balance.Address, &statement.Opening)); balance.Opening.Time != 0 {
 			exported.Since = (balance.Opening.Time + 1).ToTime()
 		}
-	}
-	for index := range statement.Entries {
-		exported.Entries = append(exported.Entries, exportHistoryEntry(network, &statement.Entries[index]))
 	}
 	return exported
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
 
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -104,18 +103,12 @@ func (c *Client) readChainClock(ctx context.Context) (clockReading, error) {
 func (c *Client) queryChainClock() (clockReading, error) {
 	ctx, cancel := context.WithTimeout(c.lifetime, DefaultTimeout)
 	defer cancel()
-	policy := collectPolicy[Timestamp]{expectedCount: confirmationCount, isSufficient: func(responses []queryResponse[Timestamp]) bool {
-		return slices.ContainsFunc(responses, func(response queryResponse[Timestamp]) bool { return c.chainClock.agreesWithLocalClock(response.value) })
-	}}
-	responses, err := collectResponses(ctx, c.Inspector, policy, c.waitForRecentTime)
-	if len(responses) == 0 {
+	isSufficient := func(times []Timestamp) bool { return slices.ContainsFunc(times, c.chainClock.agreesWithLocalClock) }
+	times, err := collectResponses(ctx, c.Inspector, queryPolicy{count: confirmationCount}, isSufficient, c.waitForRecentTime)
+	if len(times) == 0 {
 		return clockReading{}, fmt.Errorf("%w: %w", ErrNoBlockTime, err)
 	}
-	var latest Timestamp
-	for _, response := range responses {
-		latest = max(latest, response.value)
-	}
-	return c.chainClock.recordTime(latest), nil
+	return c.chainClock.recordTime(slices.Max(times)), nil
 }
 
 // waitForRecentTime polls target until its certified time agrees with the local clock or advances. After a stall,
@@ -125,7 +118,7 @@ func (c *Client) waitForRecentTime(ctx context.Context, target *node) (Timestamp
 	latest := first
 	for err == nil && latest <= first && !c.chainClock.agreesWithLocalClock(latest) {
 		// A node without a quorum fails this call with the reason.
-		_, err = target.getService().GetAccount(ctx, connect.NewRequest(&bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true}))
+		_, err = callMethod(ctx, target.getService().GetAccount, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true})
 		if err = cmp.Or(err, waitForDuration(ctx, blockPollInterval)); err == nil {
 			latest, err = c.fetchBlockTime(ctx, target)
 		}
@@ -134,17 +127,17 @@ func (c *Client) waitForRecentTime(ctx context.Context, target *node) (Timestamp
 }
 
 func (c *Client) fetchBlockTime(ctx context.Context, target *node) (Timestamp, error) {
-	response, err := target.getService().GetTransferParameters(ctx, connect.NewRequest(&bulrushv1.GetTransferParametersRequest{WithProof: !c.skipProofs}))
+	response, err := callMethod(ctx, target.getService().GetTransferParameters, &bulrushv1.GetTransferParametersRequest{WithProof: !c.skipProofs})
 	if err != nil {
 		return 0, err
 	}
 	if c.skipProofs {
-		if response.Msg.GetFee() != c.getLatestNetwork().Parameters.TransferFee {
+		if response.GetFee() != c.getLatestNetwork().Parameters.TransferFee {
 			err = c.fetchTransitions(ctx, target, c.getLatestNetwork().Epoch+1)
 		}
-		return Timestamp(response.Msg.GetBlockTimeMs()), err
+		return Timestamp(response.GetBlockTimeMs()), err
 	}
-	proved, err := c.verifyCommitChain(ctx, target, response.Msg.GetCommitChain(), Height(response.Msg.GetHeight()), DefaultThreshold)
+	proved, err := c.verifyCommitChain(ctx, target, response.GetCommitChain(), Height(response.GetHeight()), DefaultThreshold)
 	if err != nil {
 		return 0, fmt.Errorf("the node may run another chain id than %s: %w", c.network.ChainID, err)
 	}

@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -27,9 +26,10 @@ const (
 	// It also limits the wait for nodes that fail while the others have pruned a block.
 	pageTimeout    = time.Minute
 	pageRetryDelay = 250 * time.Millisecond
+	// A stream whose blocks are older than maxStreamLag tries another node that often, because its own may be throttling it.
+	maxStreamLag = 2 * time.Second
 )
 
-// errNoNewBlock wraps ErrNotFound, so that a query stops after a few nodes.
 var errNoNewBlock = fmt.Errorf("the next final block is %w", ErrNotFound)
 
 // BlockRange selects a part of the finalized order.
@@ -63,13 +63,14 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 		}
 		var source atomic.Pointer[node]
 		var last *api.Block
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		probe := &lagProbe{client: c, startedAt: time.Now()}
-		for err == nil && (remaining.To == 0 || remaining.From <= remaining.To) {
-			probe.reviewSource(ctx, remaining, &source)
+		for reviewedAt := time.Now(); err == nil && (remaining.To == 0 || remaining.From <= remaining.To); {
+			policy := queryPolicy{preferred: &source, hedgeDelay: blockHedgeDelay}
+			if last != nil && min(time.Since(reviewedAt), time.Since(last.Commit.Time.ToTime())) > maxStreamLag {
+				reviewedAt, policy.fallback = time.Now(), source.Load()
+				source.Store(c.nodes.selectNode(rand.Uint64(), policy.fallback))
+			}
 			var page []*api.Block
-			if page, err = c.waitForPage(ctx, remaining, &source); err != nil {
+			if page, err = retryRead(ctx, c, func() ([]*api.Block, error) { return c.queryPage(ctx, remaining, policy) }); err != nil {
 				break
 			}
 			if !c.skipProofs && last != nil && page[0].Commit.Previous != last.Commit.ComputeHash() {
@@ -89,43 +90,31 @@ func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[
 	}
 }
 
-// waitForPage returns a non-empty prefix of blocks.
-func (c *Client) waitForPage(
-	ctx context.Context, blocks BlockRange, source *atomic.Pointer[node],
-) ([]*api.Block, error) {
+// retryRead repeats a query for the next part of a stream until it succeeds, or until that is useless.
+func retryRead[T any](ctx context.Context, c *Client, query func() (T, error)) (T, error) {
 	for start := time.Now(); ; {
-		page, err := c.queryPage(ctx, blocks, source)
-		if errors.Is(err, errPartlyPruned) && time.Since(start) > pageTimeout {
-			return nil, err
-		}
-		if err == nil || c.isPermanentReadError(err) {
+		page, err := query()
+		isPruned := errors.As(err, new(*PrunedError)) || (errors.Is(err, errPartlyPruned) && time.Since(start) > pageTimeout)
+		// A single node that sends invalid data has no replacement.
+		if err == nil || isPruned || c.lifetime.Err() != nil || (errors.Is(err, ErrInvalid) && len(c.nodes.nodes) == 1) {
 			return page, err
 		}
-		if cause := waitForDuration(ctx, pageRetryDelay); cause != nil {
-			if !errors.Is(err, cause) {
-				err = errors.Join(cause, err)
-			}
-			return nil, err
+		if cause := waitForDuration(ctx, pageRetryDelay); errors.Is(err, cause) {
+			return page, err
+		} else if cause != nil {
+			return page, errors.Join(cause, err)
 		}
 	}
 }
 
-// isPermanentReadError reports whether it is useless to repeat a query for a block that failed with err.
-func (c *Client) isPermanentReadError(err error) bool {
-	_, isPruned := errors.AsType[*PrunedError](err)
-	// A single node that sends invalid data has no replacement.
-	return isPruned || c.lifetime.Err() != nil || (errors.Is(err, ErrInvalid) && len(c.nodes.nodes) == 1)
-}
-
 // queryPage runs one query for a page. A download extends its timeout, and the
 // other nodes are then called repeatedly, so that a slow sender cannot hold the stream.
-func (c *Client) queryPage(ctx context.Context, blocks BlockRange, source *atomic.Pointer[node]) ([]*api.Block, error) {
+func (c *Client) queryPage(ctx context.Context, blocks BlockRange, policy queryPolicy) ([]*api.Block, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(pageTimeout, func() { cancel(fmt.Errorf("no progress for %s", pageTimeout)) })
 	defer timer.Stop()
 	var downloadCount atomic.Int64
-	policy := queryPolicy{preferred: source, hedgeDelay: blockHedgeDelay, needsConfirmation: true}
 	return runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) ([]*api.Block, error) {
 		for {
 			var isDownloading atomic.Bool
@@ -147,17 +136,17 @@ func (c *Client) queryPage(ctx context.Context, blocks BlockRange, source *atomi
 }
 
 func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) ([]*api.Block, error) {
-	response, err := target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
+	response, err := callMethod(ctx, target.getService().ReadBlocks, &bulrushv1.ReadBlocksRequest{
 		WaitMs: convert.ToMilliseconds(blockWaitTime), OmitFinalHeight: true,
 		Range: &bulrushv1.BlockRange{
 			FromHeight: uint64(blocks.From), ToHeight: uint64(blocks.To), ThresholdPercent: uint32(blocks.Threshold),
 			WithTransfers: blocks.WithTransfers, HeadersOnly: blocks.HeadersOnly, Packed: true,
 		},
-	}))
+	})
 	if err != nil {
 		return nil, err
 	}
-	page, err := convert.DecodeList(response.Msg.GetBlocks(), "blocks", convert.DecodeBlock)
+	page, err := convert.DecodeList(response.GetBlocks(), "blocks", convert.DecodeBlock)
 	if err != nil {
 		return nil, markMalformed(err)
 	}

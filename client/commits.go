@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -79,7 +77,7 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 	if proved := c.commits.findCommit(height, threshold); proved != nil {
 		return proved, nil
 	}
-	policy := queryPolicy{preferred: new(atomic.Pointer[node]), additional: leader, initialCount: certificateSourceCount, hedgeDelay: certificateHedgeDelay}
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), additional: leader, count: certificateSourceCount, hedgeDelay: certificateHedgeDelay, skipsConfirmation: true}
 	policy.preferred.Store(claimant)
 	proved, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*provedCommit, error) {
 		return c.fetchCommit(ctx, target, height, threshold)
@@ -95,20 +93,15 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 }
 
 func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
-	response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{
+	response, err := callMethod(ctx, target.getService().GetCommitChain, &bulrushv1.GetCommitChainRequest{
 		Height: uint64(height), ThresholdPercent: uint32(threshold), AcceptSummitProof: true,
-	}))
+	})
 	if isProofTooDistant(err) {
 		return c.proveDistantCommit(ctx, target, height, threshold)
 	} else if err != nil {
 		return nil, err
 	}
-	return c.verifyCommitChain(ctx, target, response.Msg.GetCommitChain(), height, threshold)
-}
-
-// getHeightProofTimeout returns the time after which a reported height without a proof yields to a lower one.
-func (c *Client) getHeightProofTimeout() time.Duration {
-	return min(DefaultTimeout, 5*c.stragglerTimeout)
+	return c.verifyCommitChain(ctx, target, response.GetCommitChain(), height, threshold)
 }
 
 // proveCommitWithRetries is proveCommit for a caller that falls back to a lower height. claimant may be

@@ -72,10 +72,10 @@ func (c *Client) findLaterChain(
 		if high != 0 {
 			probed = low + (high-low)/2
 		}
-		response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{
+		response, err := callMethod(ctx, target.getService().GetCommitChain, &bulrushv1.GetCommitChainRequest{
 			Height: uint64(probed), ThresholdPercent: uint32(threshold), AcceptSummitProof: acceptsSummit,
 			TimeoutMs: convert.ToMilliseconds(probeTimeout),
-		}))
+		})
 		switch {
 		case isProofTooDistant(err):
 			low = probed
@@ -84,7 +84,7 @@ func (c *Client) findLaterChain(
 		case err != nil:
 			high = probed
 		default:
-			return c.verifyUncachedChain(ctx, target, response.Msg.GetCommitChain(), probed, threshold)
+			return c.verifyUncachedChain(ctx, target, response.GetCommitChain(), probed, threshold)
 		}
 	}
 	return nil, 0, fmt.Errorf("no proof of %d%% above height %d in %d requests", threshold, height, maxProbeCount)
@@ -99,17 +99,17 @@ func describeLinkError(height Height, err error) error {
 func fetchAncestors(ctx context.Context, target *node, first Height, successor *chain.Commit) ([]chain.Commit, error) {
 	var commits []chain.Commit
 	for next := first; next < successor.Height; next = first + Height(len(commits)) {
-		response, err := target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
+		response, err := callMethod(ctx, target.getService().ReadBlocks, &bulrushv1.ReadBlocksRequest{
 			Range:           &bulrushv1.BlockRange{FromHeight: uint64(next), ToHeight: uint64(successor.Height - 1), ThresholdPercent: 1, HeadersOnly: true},
 			OmitFinalHeight: true, WaitMs: convert.ToMilliseconds(blockWaitTime),
-		}))
-		if err == nil && len(response.Msg.GetBlocks()) == 0 {
+		})
+		if err == nil && len(response.GetBlocks()) == 0 {
 			err = errors.New("the page is empty")
 		}
 		if err != nil {
 			return nil, describeLinkError(next, err)
 		}
-		for _, block := range response.Msg.GetBlocks() {
+		for _, block := range response.GetBlocks() {
 			commit, err := proof.DecodeCommit(block.GetCommit())
 			if err != nil {
 				return nil, markMalformed(err)

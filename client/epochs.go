@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -129,7 +128,7 @@ func (c *Client) FetchLatestEpoch(ctx context.Context) (*EpochInfo, error) {
 // confirmLatestEpoch follows the highest epoch of several nodes. One honest, current node disproves the branch of a retired quorum.
 func (c *Client) confirmLatestEpoch(ctx context.Context) error {
 	tracker, firstEpoch := c.epochs, c.getLatestNetwork().Epoch+1
-	responses, err := collectResponses(ctx, c.Inspector, collectPolicy[bool]{expectedCount: confirmationCount}, func(ctx context.Context, target *node) (bool, error) {
+	responses, err := collectResponses(ctx, c.Inspector, queryPolicy{count: confirmationCount}, nil, func(ctx context.Context, target *node) (bool, error) {
 		err := c.fetchTransitions(ctx, target, firstEpoch)
 		if fork, found := errors.AsType[*membership.ForkError](err); found && fork.Epoch > tracker.history.GetAnchor().Epoch {
 			tracker.mutex.Lock()
@@ -191,16 +190,16 @@ func (c *Client) fetchTransitions(ctx context.Context, source *node, firstEpoch 
 		history, firstEpoch = membership.NewVerifierHistory(c.network, anchor, c.verifier), 1
 	}
 	for isComplete := false; !isComplete; {
-		response, err := source.getService().ListTransitions(ctx, connect.NewRequest(&bulrushv1.ListTransitionsRequest{FirstEpoch: uint32(firstEpoch)}))
+		response, err := callMethod(ctx, source.getService().ListTransitions, &bulrushv1.ListTransitionsRequest{FirstEpoch: uint32(firstEpoch)})
 		if err != nil {
 			return err
 		}
-		page := response.Msg.GetTransitions()
+		page := response.GetTransitions()
 		if err := history.AddEncodedTransitions(firstEpoch, page); err != nil {
 			return err
 		}
 		firstEpoch += Epoch(len(page))
-		isComplete = len(page) == 0 || uint32(firstEpoch) > response.Msg.GetLatestEpoch()
+		isComplete = len(page) == 0 || uint32(firstEpoch) > response.GetLatestEpoch()
 	}
 	if history == c.epochs.history {
 		return nil

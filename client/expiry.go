@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -115,14 +113,14 @@ func (c *Client) fetchAbsences(ctx context.Context, target *node, transfers []*T
 	for _, expired := range transfers {
 		request.Transfers = append(request.Transfers, &bulrushv1.ExpiryQuery{Id: expired.ComputeID(c.network.ChainID).String(), ExpiresAt: expired.ExpiresAt})
 	}
-	response, err := target.getService().GetExpiryProofs(ctx, connect.NewRequest(request))
+	response, err := callMethod(ctx, target.getService().GetExpiryProofs, request)
 	if err != nil {
 		return nil, err
 	}
-	if count := len(response.Msg.GetProofs()); count != len(transfers) {
+	if count := len(response.GetProofs()); count != len(transfers) {
 		return nil, markMalformed(fmt.Errorf("%d expiry proofs, expected %d", count, len(transfers)))
 	}
-	proofs, err := convert.DecodeList(response.Msg.GetProofs(), "proofs", convert.DecodeExpiryProof)
+	proofs, err := convert.DecodeList(response.GetProofs(), "proofs", convert.DecodeExpiryProof)
 	return proofs, markMalformed(err)
 }
 

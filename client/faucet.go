@@ -75,11 +75,11 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 	probeContext, cancel := context.WithTimeout(ctx, faucetProbeTimeout)
 	defer cancel()
 	if len(c.nodes.nodes) > 1 {
-		if _, err := target.getService().GetStatus(probeContext, connect.NewRequest(&bulrushv1.GetStatusRequest{})); err != nil {
+		if _, err := callMethod(probeContext, target.getService().GetStatus, &bulrushv1.GetStatusRequest{}); err != nil {
 			return faucetGrant{}, err
 		}
 	}
-	response, err := target.getService().RequestFunds(ctx, connect.NewRequest(&bulrushv1.RequestFundsRequest{Address: types.FormatAddress(c.network.ChainID, recipient)}))
+	response, err := callMethod(ctx, target.getService().RequestFunds, &bulrushv1.RequestFundsRequest{Address: types.FormatAddress(c.network.ChainID, recipient)})
 	if err != nil && len(c.nodes.nodes) > 1 && !excludesGrant(err) && ctx.Err() == nil {
 		// The faucet may have paid before the failure, so no other one must be called.
 		result := buildResult(StatusUnknown, ReasonUnreachable, target)
@@ -88,7 +88,7 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 	} else if err != nil {
 		return faucetGrant{}, err
 	}
-	claim, err := convert.DecodeResult(response.Msg.GetResult())
+	claim, err := convert.DecodeResult(response.GetResult())
 	if err != nil {
 		return faucetGrant{}, markMalformed(err)
 	}
@@ -99,9 +99,9 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 		claim.Status, claim.Reason = api.StatusUnknown, api.ReasonTimeout // The expiry has no proof.
 	}
 	if claim.Status != api.StatusFinal {
-		return faucetGrant{response.Msg.GetTransfer().GetAmount(), exportResult(&claim, target)}, nil
+		return faucetGrant{response.GetTransfer().GetAmount(), exportResult(&claim, target)}, nil
 	}
-	signed, err := convert.DecodeTransfer(response.Msg.GetTransfer())
+	signed, err := convert.DecodeTransfer(response.GetTransfer())
 	if err != nil {
 		return faucetGrant{}, markMalformed(err)
 	}

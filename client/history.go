@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -32,6 +33,8 @@ type HistoryRange struct {
 	To Height
 	// Timeout is the longest time without progress; 0 selects DefaultTimeout.
 	Timeout time.Duration
+	// NewestFirst reverses the order. The entries from before rules version 2 are then read first, and held in memory.
+	NewestFirst bool
 }
 
 // StreamHistory yields the entries of an account in the finalized order, from archive nodes. An entry is yielded only once
@@ -85,6 +88,8 @@ type historyReader struct {
 	visit  func(HistoryEntry) bool
 	// progressTimer cancels the reader's context after Timeout without progress.
 	progressTimer *time.Timer
+	// deferred holds the entries below From that NewestFirst visits last.
+	deferred []api.HistoryEntry
 }
 
 // visitHistory calls visit for each entry of selected, until it returns false, and returns the range's last height.
@@ -107,7 +112,7 @@ func (c *Client) visitHistory(ctx context.Context, selected HistoryRange, visit 
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	reader := &historyReader{selected, c, visit, time.AfterFunc(selected.Timeout, func() { cancel(timeoutErr) })}
+	reader := &historyReader{selected, c, visit, time.AfterFunc(selected.Timeout, func() { cancel(timeoutErr) }), nil}
 	defer reader.progressTimer.Stop()
 	if err := reader.visitRange(ctx, end); err != nil {
 		return selected.To, fmt.Errorf("history from height %d to %d: %w", selected.From, selected.To, err)
@@ -126,8 +131,10 @@ func (r *historyReader) visitRange(ctx context.Context, end *accountproof.Accoun
 	}
 	start, err := r.advanceToCountedState(ctx)
 	switch {
-	case err != nil || r.From > r.To:
+	case err != nil:
 		return err
+	case r.From > r.To:
+		return r.visitEntries(r.deferred)
 	case r.client.skipProofs:
 		end = &accountproof.Account{Height: r.To}
 	case end == nil:
@@ -137,13 +144,16 @@ func (r *historyReader) visitRange(ctx context.Context, end *accountproof.Accoun
 		}
 		end = &later.Account
 	}
-	return r.visitSegments(ctx, &start, end)
+	if err := r.visitSegments(ctx, &start, end); err != nil {
+		return err
+	}
+	return r.visitEntries(r.deferred)
 }
 
 // advanceToCountedState visits the entries that are cached or have no count, and returns a state below the new From.
 func (r *historyReader) advanceToCountedState(ctx context.Context) (accountproof.Account, error) {
 	if cached := r.client.histories.findSegment(r.Address, r.From); cached != nil {
-		return cached.end, r.visitEntries(cached.entries, cached.end.Height)
+		return cached.end, r.visitPrefix(cached.entries, cached.end.Height)
 	}
 	if r.client.skipProofs {
 		return accountproof.Account{Height: r.From - 1}, nil
@@ -176,7 +186,7 @@ func (r *historyReader) visitUncountedBlocks(ctx context.Context) error {
 				entries = append(entries, api.HistoryEntry{Entry: entry, Position: api.Position{Height: block.Commit.Height, Index: uint32(index)}})
 			}
 		}
-		if err := r.visitEntries(entries, block.Commit.Height); err != nil {
+		if err := r.visitPrefix(entries, block.Commit.Height); err != nil {
 			return err
 		}
 	}
@@ -185,7 +195,7 @@ func (r *historyReader) visitUncountedBlocks(ctx context.Context) error {
 
 // visitSegments visits the part of the range that is between two states.
 func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accountproof.Account) error {
-	if r.From > min(r.To, later.Height) {
+	if max(r.From, earlier.Height+1) > min(r.To, later.Height) {
 		return nil
 	}
 	if later.EntryCount > earlier.EntryCount+cmp.Or(r.client.histories.maxSegmentLength, defaultMaxSegmentLength) {
@@ -195,10 +205,14 @@ func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accou
 		}
 		for _, middle := range []*accountproof.Account{&below.Account, &above.Account} {
 			if earlier.Height < middle.Height && middle.Height < later.Height {
-				if err := r.visitSegments(ctx, earlier, middle); err != nil {
+				halves := [][2]*accountproof.Account{{earlier, middle}, {middle, later}}
+				if r.NewestFirst {
+					slices.Reverse(halves)
+				}
+				if err := r.visitSegments(ctx, halves[0][0], halves[0][1]); err != nil {
 					return err
 				}
-				return r.visitSegments(ctx, middle, later)
+				return r.visitSegments(ctx, halves[1][0], halves[1][1])
 			}
 		}
 	}
@@ -207,20 +221,35 @@ func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accou
 	if err != nil {
 		return err
 	}
-	r.client.histories.addSegment(r.Address, &historySegment{firstHeight: r.From, end: *later, entries: entries})
-	return r.visitEntries(entries, later.Height)
+	r.client.histories.addSegment(r.Address, &historySegment{firstHeight: max(r.From, earlier.Height+1), end: *later, entries: entries})
+	return r.visitEntries(r.clipEntries(entries))
 }
 
-// visitEntries visits those of entries that are in the range, and moves From beyond lastHeight. The consumer's time does not count toward Timeout.
-func (r *historyReader) visitEntries(entries []api.HistoryEntry, lastHeight Height) error {
+// clipEntries returns those of entries that are in the range.
+func (r *historyReader) clipEntries(entries []api.HistoryEntry) []api.HistoryEntry {
+	start := sort.Search(len(entries), func(index int) bool { return entries[index].Height >= r.From })
+	return entries[start:max(start, sort.Search(len(entries), func(index int) bool { return entries[index].Height > r.To }))]
+}
+
+// visitPrefix takes the entries up to lastHeight, and moves From beyond that.
+func (r *historyReader) visitPrefix(entries []api.HistoryEntry, lastHeight Height) error {
+	if entries, r.From = r.clipEntries(entries), lastHeight+1; r.NewestFirst {
+		entries, r.deferred = nil, append(r.deferred, entries...)
+	}
+	return r.visitEntries(entries)
+}
+
+// visitEntries does not count the consumer's time toward Timeout.
+func (r *historyReader) visitEntries(entries []api.HistoryEntry) error {
 	r.progressTimer.Stop()
 	defer r.progressTimer.Reset(r.Timeout)
-	index, _ := slices.BinarySearchFunc(entries, r.From, func(entry api.HistoryEntry, height Height) int { return cmp.Compare(entry.Height, height) })
-	for ; index < len(entries) && entries[index].Height <= r.To; index++ {
+	for index := range entries {
+		if r.NewestFirst {
+			index = len(entries) - 1 - index
+		}
 		if !r.visit(exportHistoryEntry(r.client.getLatestNetwork(), &entries[index])) {
 			return errVisitStopped
 		}
 	}
-	r.From = lastHeight + 1
 	return nil
 }

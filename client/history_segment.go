@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -25,16 +26,13 @@ const (
 	maxOpenProofGroupCount = 16
 	// hedgeDelayPerEntry is the time per entry after which a further archive joins a download.
 	hedgeDelayPerEntry = 100 * time.Microsecond
+	// maxCachedEntryCount limits a historyCache to about 40 MB, unless one segment is longer.
+	maxCachedEntryCount = 1 << 17
 )
 
 // queryArchives returns the first successful response to a call that few nodes support.
-func queryArchives[T any](ctx context.Context, c *Client, call func(context.Context, *node) (T, error)) (value T, _ error) {
-	policy := collectPolicy[T]{expectedCount: confirmationCount, isSufficient: hasResponse[T], callsEveryNode: true}
-	responses, err := collectResponses(ctx, c.Inspector, policy, call)
-	if err != nil {
-		return value, err
-	}
-	return responses[0].value, nil
+func queryArchives[T any](ctx context.Context, c *Client, call nodeCall[T]) (T, error) {
+	return runQuery(ctx, c.Inspector, queryPolicy{count: confirmationCount, callsEveryNode: true}, call)
 }
 
 // segmentReader downloads the entries of address between two proved states. It takes all of them
@@ -65,7 +63,7 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 	var err, gapErr error
 	for from := (&api.Position{Height: r.earlier.Height + 1}); from != nil && err == nil; {
 		if len(pages) == 1 {
-			hedgeDelay := r.client.stragglerTimeout + time.Duration(expectedCount)*hedgeDelayPerEntry
+			hedgeDelay := defaultStragglerTimeout + time.Duration(expectedCount)*hedgeDelayPerEntry
 			_ = waitForDuration(ctx, time.Duration(r.archiveCount.Add(1)-1)*hedgeDelay) // The next call reports the end of ctx.
 		}
 		var page []api.HistoryEntry
@@ -100,18 +98,18 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 
 // fetchPage returns the entries that a count includes, or all if proofs are skipped, and the start of the next page.
 func (r *segmentReader) fetchPage(ctx context.Context, target *node, from api.Position) (entries []api.HistoryEntry, next *api.Position, _ error) {
-	response, err := target.getService().ListAccountTransfers(ctx, connect.NewRequest(&bulrushv1.ListAccountTransfersRequest{
+	response, err := callMethod(ctx, target.getService().ListAccountTransfers, &bulrushv1.ListAccountTransfersRequest{
 		Address: r.address.String(), From: convert.EncodePosition(&from), ToHeight: uint64(r.later.Height),
 		Limit: api.MaxHistoryLimit, WithPath: !r.client.skipProofs, ThresholdPercent: uint32(DefaultThreshold),
-	}))
+	})
 	if err != nil {
 		return nil, nil, err
 	}
-	if entries, err = convert.DecodeList(response.Msg.GetEntries(), "entries", convert.DecodeHistoryEntry); err != nil {
+	if entries, err = convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry); err != nil {
 		return nil, nil, markMalformed(err)
 	}
-	if response.Msg.GetNext() != nil {
-		next = new(convert.DecodePosition(response.Msg.GetNext()))
+	if response.GetNext() != nil {
+		next = new(convert.DecodePosition(response.GetNext()))
 	}
 	isOutside := func(entry api.HistoryEntry) bool { return entry.IsBefore(from) || entry.Height > r.later.Height }
 	if slices.ContainsFunc(entries, isOutside) || (next != nil && (isOutside(api.HistoryEntry{Position: *next}) || *next == from || (len(entries) == 0 && next.Height == from.Height))) {
@@ -123,41 +121,77 @@ func (r *segmentReader) fetchPage(ctx context.Context, target *node, from api.Po
 }
 
 func (r *segmentReader) verifyPage(ctx context.Context, source *node, page []api.HistoryEntry) error {
-	groups, signed := map[Height][]*api.HistoryEntry{}, make([]api.Entry, len(page))
-	for index := range page {
-		entry := &page[index]
+	err := r.client.verifyEntries(ctx, source, DefaultThreshold, page, func(commit *chain.Commit, entry *api.HistoryEntry) error {
+		err := proof.VerifyHistoryEntry(r.client.getLatestNetwork(), commit, r.address, entry)
+		if !r.keepsPaths {
+			entry.Path = nil
+		}
+		return err
+	})
+	if err == nil {
+		r.onProgress()
+	}
+	return err
+}
+
+// verifyEntries checks the signatures of entries from source, and applies verify to each with the proved commit of its height.
+func (c *Client) verifyEntries(ctx context.Context, source *node, threshold Percent, entries []api.HistoryEntry, verify func(*chain.Commit, *api.HistoryEntry) error) error {
+	groups, signed := map[Height][]*api.HistoryEntry{}, make([]api.Entry, len(entries))
+	for index := range entries {
+		entry := &entries[index]
 		groups[entry.Height/proofGroupLength], signed[index] = append(groups[entry.Height/proofGroupLength], entry), entry.Entry
 	}
-	if err := r.client.verifySignatures(signed); err != nil {
+	if err := c.verifySignatures(signed); err != nil {
 		return err
 	}
 	proofs, ctx := errgroup.WithContext(ctx)
 	proofs.SetLimit(maxOpenProofGroupCount)
 	for _, group := range groups {
-		proofs.Go(func() error { return r.verifyGroup(ctx, source, group) })
+		proofs.Go(func() (err error) {
+			var proved *provedCommit
+			for index := 0; index < len(group) && err == nil; index++ {
+				if proved == nil || proved.commit.Height != group[index].Height {
+					proved, err = c.proveCommitWithRetries(ctx, group[index].Height, threshold, source)
+				}
+				if err == nil {
+					err = verify(&proved.commit, group[index])
+				}
+			}
+			return err
+		})
 	}
-	if err := proofs.Wait(); err != nil {
-		return err
+	return proofs.Wait()
+}
+
+// historySegment has every entry of an account from firstHeight to the height of end. It is immutable.
+type historySegment struct {
+	firstHeight Height
+	end         accountproof.Account
+	entries     []api.HistoryEntry
+}
+
+// historyCache holds the segment of each address that was verified last. The zero value is ready to use.
+type historyCache struct {
+	// maxSegmentLength, unless it is 0, replaces defaultMaxSegmentLength. Only tests set it.
+	maxSegmentLength uint64
+	byAddress        sync.Map
+	// addedSize counts the entries since the cache was last cleared, and each segment as one more.
+	addedSize atomic.Int64
+}
+
+// findSegment returns a segment that includes height or ends just below it, or nil.
+func (c *historyCache) findSegment(address Address, height Height) *historySegment {
+	value, _ := c.byAddress.Load(address)
+	if segment, found := value.(*historySegment); found && segment.firstHeight <= height && height <= segment.end.Height+1 {
+		return segment
 	}
-	r.onProgress()
 	return nil
 }
 
-func (r *segmentReader) verifyGroup(ctx context.Context, source *node, group []*api.HistoryEntry) error {
-	var proved *provedCommit
-	for _, entry := range group {
-		if proved == nil || proved.commit.Height != entry.Height {
-			var err error
-			if proved, err = r.client.proveCommitWithRetries(ctx, entry.Height, DefaultThreshold, source); err != nil {
-				return err
-			}
-		}
-		if err := proof.VerifyHistoryEntry(r.client.getLatestNetwork(), &proved.commit, r.address, entry); err != nil {
-			return err
-		}
-		if !r.keepsPaths {
-			entry.Path = nil
-		}
+func (c *historyCache) addSegment(address Address, segment *historySegment) {
+	if size := int64(len(segment.entries) + 1); c.addedSize.Add(size) > maxCachedEntryCount {
+		c.byAddress.Clear()
+		c.addedSize.Store(size)
 	}
-	return nil
+	c.byAddress.Store(address, segment)
 }

@@ -83,7 +83,11 @@ func TestHistoryOfEachRangeMatchesTheBlocks(t *testing.T) {
 				selected.To, end = 0, len(blocks)
 			}
 			for _, reader := range []*Client{client, trusting} {
+				selected.NewestFirst = random.IntN(2) == 0
 				entries, err := collectHistory(t.Context(), reader, selected)
+				if selected.NewestFirst {
+					slices.Reverse(entries)
+				}
 				if expected := deriveHistory(blocks[first:end], address); err != nil || !reflect.DeepEqual(entries, expected) {
 					t.Fatalf("%+v with skipProofs %t has %d entries with error %v, expected %d", selected, reader.skipProofs, len(entries), err, len(expected))
 				}

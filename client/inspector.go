@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -21,11 +19,7 @@ type Inspector struct {
 	readNode    atomic.Pointer[node]
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	// stragglerTimeout applies to collectResponses.
-	stragglerTimeout time.Duration
-	// hedgeDelayOverride, unless it is 0, replaces the hedge delay of every query. Only tests set it.
-	hedgeDelayOverride time.Duration
-	maxBlockAge        time.Duration
+	maxBlockAge time.Duration
 }
 
 // NewInspector uses only config.Nodes, config.TLSConfig and config.MaxBlockAge.
@@ -41,7 +35,7 @@ func NewInspector(config Config) (*Inspector, error) {
 	if err != nil {
 		return nil, err
 	}
-	inspector := &Inspector{nodes: nodes, transport: transport, stragglerTimeout: defaultStragglerTimeout, maxBlockAge: cmp.Or(config.MaxBlockAge, defaultMaxBlockAge)}
+	inspector := &Inspector{nodes: nodes, transport: transport, maxBlockAge: cmp.Or(config.MaxBlockAge, defaultMaxBlockAge)}
 	inspector.lifetime, inspector.endLifetime = context.WithCancel(context.Background())
 	return inspector, nil
 }
@@ -54,19 +48,14 @@ func (i *Inspector) Close() {
 	time.AfterFunc(time.Second, i.transport.closeIdleConnections)
 }
 
-// runRead is runQuery with the default policy.
-func runRead[T any](ctx context.Context, inspector *Inspector, call func(context.Context, *node) (T, error)) (T, error) {
-	return runQuery(ctx, inspector, queryPolicy{preferred: &inspector.readNode, needsConfirmation: true}, call)
-}
-
 // GetStatus returns the state of one node.
 func (i *Inspector) GetStatus(ctx context.Context) (NodeStatus, error) {
 	return runRead(ctx, i, func(ctx context.Context, target *node) (NodeStatus, error) {
-		response, err := target.getService().GetStatus(ctx, connect.NewRequest(&bulrushv1.GetStatusRequest{}))
+		response, err := callMethod(ctx, target.getService().GetStatus, &bulrushv1.GetStatusRequest{})
 		if err != nil {
 			return NodeStatus{}, err
 		}
-		status, err := convert.DecodeStatus(response.Msg)
+		status, err := convert.DecodeStatus(response)
 		return exportStatus(&status), markMalformed(err)
 	})
 }
@@ -74,11 +63,11 @@ func (i *Inspector) GetStatus(ctx context.Context) (NodeStatus, error) {
 // ListPeers returns the other validators and the connected observers, as one node sees them.
 func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
 	return runRead(ctx, i, func(ctx context.Context, target *node) ([]Peer, error) {
-		response, err := target.getService().ListPeers(ctx, connect.NewRequest(&bulrushv1.ListPeersRequest{}))
+		response, err := callMethod(ctx, target.getService().ListPeers, &bulrushv1.ListPeersRequest{})
 		if err != nil {
 			return nil, err
 		}
-		peers, err := convert.DecodeList(response.Msg.GetPeers(), "peers", func(message *bulrushv1.Peer) (Peer, error) {
+		peers, err := convert.DecodeList(response.GetPeers(), "peers", func(message *bulrushv1.Peer) (Peer, error) {
 			peer, err := convert.DecodePeer(message)
 			return Peer(peer), err
 		})
@@ -90,11 +79,11 @@ func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
 // accepts the genesis that most of up to three responding nodes have, so those must be trusted.
 func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, error) {
 	fetchGenesis := func(ctx context.Context, target *node) (*Network, error) {
-		response, err := target.getService().GetGenesis(ctx, connect.NewRequest(&bulrushv1.GetGenesisRequest{}))
+		response, err := callMethod(ctx, target.getService().GetGenesis, &bulrushv1.GetGenesisRequest{})
 		if err != nil {
 			return nil, err
 		}
-		network, err := ParseGenesis([]byte(response.Msg.GetGenesis()))
+		network, err := ParseGenesis([]byte(response.GetGenesis()))
 		if err == nil && chainID != nil && network.ChainID != *chainID {
 			err = fmt.Errorf("the genesis has chain id %s, expected %s", network.ChainID, chainID)
 		}
@@ -103,19 +92,18 @@ func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, 
 	if chainID != nil {
 		return runRead(ctx, i, fetchGenesis)
 	}
-	policy := collectPolicy[*Network]{expectedCount: confirmationCount, isSufficient: func(responses []queryResponse[*Network]) bool {
-		return len(responses) == 2 && responses[0].value.ChainID == responses[1].value.ChainID
-	}}
-	responses, err := collectResponses(ctx, i, policy, fetchGenesis)
+	hasMajority := func(networks []*Network) bool {
+		return len(networks) == 2 && networks[0].ChainID == networks[1].ChainID
+	}
+	networks, err := collectResponses(ctx, i, queryPolicy{count: confirmationCount}, hasMajority, fetchGenesis)
 	if err != nil {
 		return nil, err
 	}
 	counts := map[Hash]int{}
-	for _, response := range responses {
-		if counts[response.value.ChainID]++; 2*counts[response.value.ChainID] > len(responses) {
-			return response.value, nil
+	for _, network := range networks {
+		if counts[network.ChainID]++; 2*counts[network.ChainID] > len(networks) {
+			return network, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: node %s has chain id %s, but node %s has %s", ErrInvalid,
-		responses[0].source.url, responses[0].value.ChainID, responses[1].source.url, responses[1].value.ChainID)
+	return nil, fmt.Errorf("%w: the nodes have different chain ids, such as %s and %s", ErrInvalid, networks[0].ChainID, networks[1].ChainID)
 }

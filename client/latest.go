@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -18,6 +16,8 @@ const (
 	defaultMaxBlockAge = time.Minute
 	// heightSampleSize is the number of nodes that report the final height. It also ends the search for a valid report.
 	heightSampleSize = 8
+	// heightProofTimeout is the time after which a reported height without a proof yields to a lower one.
+	heightProofTimeout = 5 * defaultStragglerTimeout
 )
 
 // ErrStale accompanies a proved result that may omit transfers which were final before the call.
@@ -96,19 +96,19 @@ func (c *Client) findLatestReport(ctx context.Context, query latestQuery) (lates
 // collectReports returns the reports of nodes that have waited for the read index, or their failure as waitErr.
 // If those are too few, as in a stall, it adds the other nodes' reports without that wait, so that one lying node cannot decide.
 func (c *Client) collectReports(ctx context.Context, query latestQuery, excluded []*node) (reports []latestReport, waitErr, _ error) {
-	policy := collectPolicy[latestReport]{expectedCount: min(query.nodeCount, len(c.nodes.nodes)-len(excluded)), excluded: slices.Clone(excluded)}
+	policy := queryPolicy{count: min(query.nodeCount, len(c.nodes.nodes)-len(excluded)), excluded: slices.Clone(excluded)}
 	addReports := func(ctx context.Context, waits bool) error {
-		responses, err := collectResponses(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (latestReport, error) {
-			response, err := target.getService().GetAccount(ctx, connect.NewRequest(&bulrushv1.GetAccountRequest{
+		responses, err := collectResponses(ctx, c.Inspector, policy, nil, func(ctx context.Context, target *node) (latestReport, error) {
+			response, err := callMethod(ctx, target.getService().GetAccount, &bulrushv1.GetAccountRequest{
 				Address: query.address.String(), WaitForNewBlocks: waits, WithProof: query.withProof,
-			}))
+			})
 			if err != nil {
 				return latestReport{}, err
 			}
-			return latestReport{GetAccountResponse: response.Msg, source: target, hasWaited: waits}, nil
+			return latestReport{GetAccountResponse: response, source: target, hasWaited: waits}, nil
 		})
 		for _, response := range responses {
-			reports, policy.excluded = append(reports, response.value), append(policy.excluded, response.source)
+			reports, policy.excluded = append(reports, response), append(policy.excluded, response.source)
 		}
 		return err
 	}
@@ -118,10 +118,10 @@ func (c *Client) collectReports(ctx context.Context, query latestQuery, excluded
 	if waitErr = addReports(waitContext, true); waitErr != nil && len(reports) > 0 {
 		return nil, nil, waitErr
 	}
-	if len(reports) < min(policy.expectedCount, confirmationCount) {
-		timeout := c.getHeightProofTimeout()
+	if len(reports) < min(policy.count, confirmationCount) {
+		timeout := heightProofTimeout
 		if len(reports) > 0 {
-			timeout = c.stragglerTimeout
+			timeout = defaultStragglerTimeout
 		}
 		immediateContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -142,7 +142,7 @@ func getRemainingTime(ctx context.Context) time.Duration {
 }
 
 // proveHighestReport returns the highest report that has a proof, if any, and the errors of the higher ones. A false height
-// never gets a proof, so it yields to a proved report after getHeightProofTimeout, or to three after stragglerTimeout.
+// never gets a proof, so it yields to a proved report after heightProofTimeout, or to three after stragglerTimeout.
 func (c *Client) proveHighestReport(ctx context.Context, query latestQuery, reports []latestReport) (highest latestReport, proofErr error) {
 	proofContext, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
@@ -170,7 +170,7 @@ func (c *Client) proveHighestReport(ctx context.Context, query latestQuery, repo
 		if provedCount++; provedCount == 1 || report.GetHeight() > highest.GetHeight() {
 			highest = report
 		}
-		if timeout, found := map[int]time.Duration{1: c.getHeightProofTimeout(), confirmationCount: c.stragglerTimeout}[provedCount]; found {
+		if timeout, found := map[int]time.Duration{1: heightProofTimeout, confirmationCount: defaultStragglerTimeout}[provedCount]; found {
 			defer time.AfterFunc(timeout, cancel).Stop()
 		}
 	}

@@ -266,8 +266,8 @@ func TestFalseHeightYieldsToAProvedOne(t *testing.T) {
 		client, _ := startClient(t, buildChain(t, 3), Config{}, nil, nil)
 		falsifyNode(t, client, 0, &responseChanges{changeAccount: func(response *bulrushv1.GetAccountResponse) { response.Height = 1 << 50 }})
 		startTime := time.Now()
-		if expectHeight(t, read, client, 3, nil); time.Since(startTime) > client.getHeightProofTimeout() {
-			t.Errorf("the read took %s, expected at most %s", time.Since(startTime), client.getHeightProofTimeout())
+		if expectHeight(t, read, client, 3, nil); time.Since(startTime) > heightProofTimeout {
+			t.Errorf("the read took %s, expected at most %s", time.Since(startTime), heightProofTimeout)
 		}
 	})
 }

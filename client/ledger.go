@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -86,6 +87,11 @@ type Position struct {
 // IsBefore reports whether p precedes other in the finalized order.
 func (p Position) IsBefore(other Position) bool { return api.Position(p).IsBefore(api.Position(other)) }
 
+// Compare returns -1, 0 or 1 as p precedes, equals or follows other.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Index, other.Index))
+}
+
 // HistoryRequest selects a page of an account's transfers.
 type HistoryRequest struct {
 	// Address is the account, as sender or recipient.
@@ -130,6 +136,13 @@ func exportHistoryEntry(network *chain.Network, entry *api.HistoryEntry) History
 	exported := HistoryEntry{exportEntry(entry.Entry), Position(entry.Position), exportTime(entry.Time), proof.GetTransferFee(network, entry), entry.CollectedFees}
 	if entry.Transfer != nil {
 		exported.Transfer = new(*exported.Transfer) // The cache keeps the original.
+	}
+	return exported
+}
+
+func exportHistoryEntries(network *chain.Network, entries []api.HistoryEntry) (exported []HistoryEntry) {
+	for index := range entries {
+		exported = append(exported, exportHistoryEntry(network, &entries[index]))
 	}
 	return exported
 }

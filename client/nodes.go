@@ -165,8 +165,11 @@ func (s *nodeSet) selectNode(start uint64, excluded ...*node) *node {
 	return best
 }
 
-// selectQuickNode is selectNode from a random start, but tries a preferred node first.
-func (s *nodeSet) selectQuickNode(excluded []*node) *node {
+// selectQueryNode is selectNode from the first node or, with isRandom, from a random one after a try of a preferred node.
+func (s *nodeSet) selectQueryNode(isRandom bool, excluded []*node) *node {
+	if !isRandom {
+		return s.selectNode(0, excluded...)
+	}
 	if preferred := s.preferred.Load(); preferred != nil && len(*preferred) > 0 {
 		candidate := (*preferred)[rand.N(len(*preferred))]
 		if !slices.Contains(excluded, candidate) && !candidate.isAvoided(time.Now()) {

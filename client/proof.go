@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
@@ -70,20 +68,20 @@ func (c *Client) fetchProof(
 	request := &bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(threshold)}
 	request.AcceptSummitProof = acceptsSummit
 	verified, err := searchTransfer(ctx, c, func(ctx context.Context, target *node) (*Proof, error) {
-		response, err := target.getService().GetProof(ctx, connect.NewRequest(request))
+		response, err := callMethod(ctx, target.getService().GetProof, request)
 		isDistant := isProofTooDistant(err) && threshold > chain.NetworkThreshold
 		if isDistant {
 			// This request fails too if it is the transfer that the node lacks.
-			response, err = target.getService().GetProof(ctx, connect.NewRequest(&bulrushv1.GetProofRequest{Id: id.String()}))
+			response, err = callMethod(ctx, target.getService().GetProof, &bulrushv1.GetProofRequest{Id: id.String()})
 		}
 		if err == nil {
-			err = c.followEpochs(ctx, target, response.Msg.GetCommitChain(), threshold)
+			err = c.followEpochs(ctx, target, response.GetCommitChain(), threshold)
 		}
 		if err != nil {
 			return nil, err
 		}
-		received, entryErr := convert.DecodeHistoryEntry(response.Msg.GetEntry())
-		commitChain, chainErr := convert.DecodeCommitChain(response.Msg.GetCommitChain(), c.getLatestNetwork())
+		received, entryErr := convert.DecodeHistoryEntry(response.GetEntry())
+		commitChain, chainErr := convert.DecodeCommitChain(response.GetCommitChain(), c.getLatestNetwork())
 		if err := errors.Join(entryErr, chainErr); err != nil {
 			return nil, markMalformed(err)
 		}
@@ -138,15 +136,15 @@ func resolveFileArguments(network *Network, threshold Percent) (*membership.Hist
 
 // fetchCommitChain returns a verified chain from height to a certificate.
 func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Height, threshold Percent) (*api.CommitChain, error) {
-	response, err := target.getService().GetCommitChain(ctx, connect.NewRequest(&bulrushv1.GetCommitChainRequest{
+	response, err := callMethod(ctx, target.getService().GetCommitChain, &bulrushv1.GetCommitChainRequest{
 		Height: uint64(height), ThresholdPercent: uint32(threshold),
-	}))
+	})
 	if isProofTooDistant(err) {
 		return c.fetchDistantChain(ctx, target, height, threshold, false)
 	} else if err != nil {
 		return nil, err
 	}
-	commitChain, _, err := c.verifyUncachedChain(ctx, target, response.Msg.GetCommitChain(), height, threshold)
+	commitChain, _, err := c.verifyUncachedChain(ctx, target, response.GetCommitChain(), height, threshold)
 	return commitChain, err
 }
 

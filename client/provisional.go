@@ -138,23 +138,23 @@ func (s *submitter) verifyProvisionalResult(open *attempt, claim api.Result, pro
 	}
 }
 
-// searchTransfer is runSearch for a transfer that may have ended with a provisional result, whose block no node need have
+// searchTransfer runs a query by id for a transfer that may have ended with a provisional result, whose block no node need have
 // reported yet. After such a result, a negative response counts only if the node repeats it with that block.
 func searchTransfer[T any](ctx context.Context, client *Client, call func(context.Context, *node) (T, error)) (T, error) {
 	client.submitter.mutex.Lock()
 	height, reportDeadline := client.submitter.earlyHeight, client.submitter.earlyResultAt.Add(maxReportLag)
 	client.submitter.mutex.Unlock()
-	return runSearch(ctx, client.Inspector, func(ctx context.Context, target *node) (T, error) {
+	return runQuery(ctx, client.Inspector, queryPolicy{preferred: &client.readNode, isSearch: true}, func(ctx context.Context, target *node) (T, error) {
 		remaining := time.Until(reportDeadline)
 		value, err := call(ctx, target)
 		if remaining <= 0 || (!errors.Is(err, ErrNotFound) && connect.CodeOf(err) != connect.CodeNotFound) {
 			return value, err
 		}
 		// The repeated call reports any failure of the node.
-		_, _ = target.getService().ReadBlocks(ctx, connect.NewRequest(&bulrushv1.ReadBlocksRequest{
+		_, _ = callMethod(ctx, target.getService().ReadBlocks, &bulrushv1.ReadBlocksRequest{
 			Range:  &bulrushv1.BlockRange{FromHeight: uint64(height), ToHeight: uint64(height), HeadersOnly: true},
 			WaitMs: convert.ToMilliseconds(remaining), OmitFinalHeight: true,
-		}))
+		})
 		return call(ctx, target)
 	})
 }

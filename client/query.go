@@ -10,115 +10,242 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 const (
 	queryHedgeDelay = 500 * time.Millisecond
-	// maxOpenCalls limits the concurrent calls of one query. A further hedge cancels the oldest.
+	// maxOpenCalls limits the concurrent calls for one response. A further hedge cancels the oldest.
 	maxOpenCalls = 4
-	// confirmationCount is the number of nodes that must give an unprovable negative response.
+	// confirmationCount is the number of nodes that must give an unprovable response.
 	confirmationCount = 3
+	// defaultStragglerTimeout is the time for which a query waits for further responses after the first.
+	defaultStragglerTimeout = 2 * time.Second
+	// deadlineMargin is the time by which a node's error for a deadline can precede the end of the caller's context.
+	deadlineMargin = 5 * time.Millisecond
 )
 
-var errClosed = errors.New("the client is closed")
+var (
+	errClosed = errors.New("the client is closed")
+	// errUnconfirmed replaces a negative response that the nodes which failed might contradict.
+	errUnconfirmed = errors.New("too few nodes responded to confirm that the data is missing")
+	// errPartlyPruned is errUnconfirmed for a *PrunedError.
+	errPartlyPruned = fmt.Errorf("%w or pruned", errUnconfirmed)
+)
 
-// queryPolicy tells runQuery which nodes to call and when.
+// queryPolicy tells a query which nodes to call and when. A zero field selects its default.
 type queryPolicy struct {
-	// preferred holds the node to call first and receives the node that responded.
+	// preferred holds the node to call first, and receives the node that responded. Random quick nodes follow, and the hedge
+	// delay doubles each time. Without it, the order is fixed, so that consecutive queries agree, and the delay is constant.
 	preferred *atomic.Pointer[node]
-	// additional, if set, is called at once besides those.
-	additional *node
-	// initialCount is the number of nodes that are called at once; 0 means 1.
-	initialCount int
-	// hedgeDelay is the time before the second call, and doubles for each later one; 0 selects queryHedgeDelay.
-	hedgeDelay time.Duration
-	// needsConfirmation withholds ErrNotFound and *PrunedError unless enough nodes have responded. See queryFailures.
-	needsConfirmation bool
+	// additional, if set, is called at once besides those, and fallback first after a failure or a hedge delay.
+	additional, fallback *node
+	excluded             []*node
+	// count is the number of nodes that are called at once; 0 means 1.
+	count                        int
+	hedgeDelay, stragglerTimeout time.Duration
+	// callsEveryNode is for a method that few nodes support. Those that remain after the straggler timeout are called at once.
+	callsEveryNode bool
+	// isSearch is for a query by transfer id. The first nodes that return ErrNotFound may lag or lack the transfer's block,
+	// so all others are then called at once, and have twice the straggler timeout.
+	isSearch bool
+	// skipsConfirmation returns ErrNotFound and *PrunedError however few nodes have responded. See combineFailures.
+	skipsConfirmation bool
 }
 
-type openCall struct {
-	target *node
-	cancel context.CancelFunc
+// nodeCall is the part of a query that runs for one node.
+type nodeCall[T any] func(context.Context, *node) (T, error)
+
+// callMethod calls a unary method of a node's service.
+func callMethod[Request, Response any](
+	ctx context.Context, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
+) (*Response, error) {
+	response, err := method(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
 }
 
-type queryResponse[T any] struct {
-	source *node
-	value  T
-	err    error
+// runRead is runQuery with the default policy.
+func runRead[T any](ctx context.Context, inspector *Inspector, call nodeCall[T]) (T, error) {
+	return runQuery(ctx, inspector, queryPolicy{preferred: &inspector.readNode}, call)
 }
 
-// runQuery returns the first successful response to call. It calls another node
-// after each failure and each hedge delay, every node at most once. It gives
-// up early once confirmationCount nodes have returned ErrNotFound.
-func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPolicy, call func(context.Context, *node) (T, error)) (T, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+// runQuery returns the first successful response to call.
+func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPolicy, call nodeCall[T]) (value T, _ error) {
+	values, err := collectResponses(ctx, inspector, policy, func(values []T) bool { return len(values) > 0 }, call)
+	if err != nil {
+		return value, err
+	}
+	return values[0], nil
+}
+
+// collectResponses returns the first policy.count successful responses to call, or fewer once isSufficient, which may be nil, accepts them.
+// It also returns fewer, but at least one, if the other nodes fail or exceed the straggler timeout. It calls a further node after
+// each failure and each hedge delay, every node at most once. If ctx ends first, it returns the responses so far and an error.
+func collectResponses[T any](callerContext context.Context, inspector *Inspector, policy queryPolicy, isSufficient func([]T) bool, call nodeCall[T]) ([]T, error) {
+	ctx, cancel := context.WithCancelCause(callerContext)
 	defer cancel(nil)
 	defer context.AfterFunc(inspector.lifetime, func() { cancel(errClosed) })()
-	responses := make(chan queryResponse[T])
-	var called []*node
-	// openCalls holds the calls that are neither finished nor canceled, oldest first.
-	var openCalls []openCall
-	// startCall calls target if it is usable, and otherwise any node that was not called yet.
-	startCall := func(target *node) {
-		if target == nil || target.isAvoided(time.Now()) || slices.Contains(called, target) {
-			target = inspector.nodes.selectQuickNode(called)
-			if target == nil {
-				return
+	type pendingCall struct {
+		target *node
+		cancel context.CancelFunc
+		value  T
+		err    error
+	}
+	nodes, called, finished := inspector.nodes, slices.Clone(policy.excluded), make(chan *pendingCall)
+	// open holds the calls that are neither finished nor canceled, oldest first.
+	var open []*pendingCall
+	// startCalls calls count nodes that were not called yet, beginning with target if that is usable.
+	startCalls := func(target *node, count int) {
+		for ; count > 0 && len(called) < len(nodes.nodes); count-- {
+			if target == nil || target.isAvoided(time.Now()) || slices.Contains(called, target) {
+				target = nodes.selectQueryNode(policy.preferred != nil, called)
 			}
+			callContext, cancelCall := context.WithCancel(ctx)
+			started := &pendingCall{target: target, cancel: cancelCall}
+			called, open = append(called, target), append(open, started)
+			go func() {
+				started.value, started.err = call(callContext, started.target)
+				select {
+				case finished <- started:
+				case <-ctx.Done():
+				}
+			}()
 		}
-		callContext, cancelCall := context.WithCancel(ctx)
-		called, openCalls = append(called, target), append(openCalls, openCall{target, cancelCall})
-		if len(openCalls) > maxOpenCalls {
-			openCalls[0].cancel()
-			openCalls = openCalls[1:]
-		}
-		go func() {
-			value, err := call(callContext, target)
-			select {
-			case responses <- queryResponse[T]{target, value, err}:
-			case <-ctx.Done():
-			}
-		}()
 	}
 	if policy.additional != nil {
-		startCall(policy.additional)
+		startCalls(policy.additional, 1)
 	}
-	startCall(policy.preferred.Load())
-	for range policy.initialCount - 1 {
-		startCall(nil)
+	count, preferred := max(policy.count, 1), cmp.Or(policy.preferred, new(atomic.Pointer[node]))
+	startCalls(preferred.Load(), count)
+	hedgeDelay, stragglerTimeout := cmp.Or(policy.hedgeDelay, queryHedgeDelay), cmp.Or(policy.stragglerTimeout, defaultStragglerTimeout)
+	var callAllSignal, endSignal <-chan time.Time
+	if policy.callsEveryNode {
+		callAllSignal = time.After(stragglerTimeout)
 	}
-	hedgeDelay := cmp.Or(inspector.hedgeDelayOverride, policy.hedgeDelay, queryHedgeDelay)
-	hedgeTimer := time.NewTimer(hedgeDelay)
-	defer hedgeTimer.Stop()
-	var zero T
-	failures := queryFailures{needsConfirmation: policy.needsConfirmation, nodeCount: len(inspector.nodes.nodes)}
-	for len(openCalls) > 0 && failures.notFoundCount < confirmationCount {
+	var values []T
+	var failures []error
+	for hedgeSignal := time.After(hedgeDelay); len(open) > 0; {
 		select {
-		case response := <-responses:
-			if response.err == nil {
-				policy.preferred.Store(response.source)
-				return response.value, nil
-			}
+		case done := <-finished:
 			// A call that a hedge canceled has its replacement. Another one would cancel the next call, and so on through all nodes.
-			index := slices.IndexFunc(openCalls, func(open openCall) bool { return open.target == response.source })
-			if index < 0 {
+			if done.err != nil && !slices.Contains(open, done) {
 				continue
 			}
-			openCalls = slices.Delete(openCalls, index, index+1)
-			failures.addError(inspector.nodes.recordQueryError(response.source, response.err))
-			if failures.notFoundCount < confirmationCount {
-				startCall(nil)
+			if open = slices.DeleteFunc(open, func(other *pendingCall) bool { return other == done }); done.err != nil {
+				failures = append(failures, nodes.recordQueryError(done.target, done.err))
+			} else if values = append(values, done.value); len(values) == 1 {
+				preferred.Store(done.target)
+				endSignal = time.After(stragglerTimeout)
 			}
-		case <-hedgeTimer.C:
-			startCall(nil)
-			hedgeDelay *= 2
-			hedgeTimer.Reset(hedgeDelay)
+			switch {
+			case len(values) == count || (len(values) > 0 && isSufficient != nil && isSufficient(values)):
+				return values, nil
+			case policy.isSearch && endSignal == nil && countErrors(failures, ErrNotFound) == confirmationCount:
+				endSignal = time.After(2 * stragglerTimeout)
+				startCalls(nil, len(nodes.nodes))
+			case done.err != nil:
+				startCalls(policy.fallback, 1)
+			}
+		case <-hedgeSignal:
+			if policy.preferred != nil {
+				if hedgeDelay *= 2; len(open) >= max(maxOpenCalls, count+1) && len(called) < len(nodes.nodes) {
+					open[0].cancel()
+					open = open[1:]
+				}
+			}
+			startCalls(policy.fallback, 1)
+			hedgeSignal = time.After(hedgeDelay)
+		case <-callAllSignal:
+			startCalls(nil, len(nodes.nodes))
+		case <-endSignal:
+			open = nil
 		case <-ctx.Done():
-			return zero, errors.Join(fmt.Errorf("no response from node %s: %w", called[len(called)-1].url,
-				context.Cause(ctx)), failures.getError())
+			failures, open = append(failures, fmt.Errorf("no response from node %s: %w", open[0].target.url, context.Cause(ctx))), nil
 		}
 	}
-	return zero, failures.getError()
+	err := combineFailures(failures, len(nodes.nodes)-len(policy.excluded), policy.skipsConfirmation)
+	if interruption := inspector.checkInterruption(callerContext); len(values) > 0 || (interruption != nil && policy.isSearch) {
+		return values, interruption
+	} else if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
+		err = errors.Join(cause, err)
+	}
+	return nil, err
+}
+
+// checkInterruption returns an error if ctx or the client has ended. A node that has not responded by then may have a later state.
+func (i *Inspector) checkInterruption(ctx context.Context) error {
+	err := context.Cause(ctx)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < deadlineMargin {
+		err = cmp.Or(err, context.DeadlineExceeded)
+	} else if i.lifetime.Err() != nil {
+		err = errClosed
+	}
+	if err != nil {
+		return fmt.Errorf("wait for the nodes that have not responded and may have a later state: %w", err)
+	}
+	return nil
+}
+
+func countErrors(failures []error, target error) int {
+	return len(slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !errors.Is(err, target) }))
+}
+
+// combineFailures returns the most informative error of a query to nodeCount nodes. Unless it skips the confirmation, a *PrunedError
+// takes all nodes, and ErrNotFound takes all, or confirmationCount of which one holds every block.
+func combineFailures(failures []error, nodeCount int, skipsConfirmation bool) error {
+	var best, lastTransient, earliestPruned error
+	var hasCompleteSearch bool
+	// lackingCount counts the nodes that a retry cannot make serve the data.
+	lackingCount, notFoundCount, earliestHeight := 0, countErrors(failures, ErrNotFound), Height(0)
+	for _, err := range failures {
+		if best == nil || rankError(err) >= rankError(best) {
+			best = err
+		}
+		pruned, isPruned := errors.AsType[*PrunedError](err)
+		if isPruned && (earliestPruned == nil || pruned.EarliestHeight < earliestHeight) {
+			earliestPruned, earliestHeight = err, pruned.EarliestHeight
+		}
+		switch {
+		case errors.Is(err, ErrNotFound):
+			hasCompleteSearch = hasCompleteSearch || !errors.As(err, new(*api.PartialSearchError))
+		case isPruned, errors.Is(err, ErrUnsupported), errors.Is(err, ErrInvalid):
+			lackingCount++
+		default:
+			lastTransient = err
+		}
+	}
+	switch {
+	case skipsConfirmation || errors.Is(best, errPending):
+		return best
+	case earliestPruned != nil && lackingCount == nodeCount:
+		return earliestPruned
+	case earliestPruned != nil:
+		return errors.Join(fmt.Errorf("%w: %s", errPartlyPruned, earliestPruned.Error()), lastTransient)
+	case errors.Is(best, ErrNotFound) && notFoundCount < nodeCount && (notFoundCount < confirmationCount || !hasCompleteSearch):
+		return errors.Join(fmt.Errorf("%w: %s", errUnconfirmed, best.Error()), lastTransient)
+	default:
+		return best
+	}
+}
+
+// rankError orders errors by how much they tell the caller about the requested data.
+func rankError(err error) int {
+	switch {
+	case errors.Is(err, ErrUnsupported):
+		return 0
+	case errors.Is(err, errNoNewBlock), errors.Is(err, errPending):
+		return 4
+	case errors.As(err, new(*PrunedError)), errors.Is(err, ErrNotFound):
+		return 3
+	case errors.Is(err, ErrInvalid):
+		return 2
+	default:
+		return 1
+	}
 }
 
 // recordQueryError updates the node's record and returns err with the node's URL.

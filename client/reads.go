@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
@@ -26,11 +24,11 @@ func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent)
 	}
 	request := &bulrushv1.LookupTransferRequest{Id: id.String(), ThresholdPercent: uint32(threshold), WithPath: !c.skipProofs}
 	result, err := searchTransfer(ctx, c, func(ctx context.Context, target *node) (Result, error) {
-		response, err := target.getService().LookupTransfer(ctx, connect.NewRequest(request))
+		response, err := callMethod(ctx, target.getService().LookupTransfer, request)
 		if err != nil {
 			return Result{}, err
 		}
-		claim, err := convert.DecodeResult(response.Msg.GetResult())
+		claim, err := convert.DecodeResult(response.GetResult())
 		if err != nil {
 			return Result{}, markMalformed(err)
 		}
@@ -61,9 +59,8 @@ type Evidence struct {
 
 // ListEvidence returns the records of up to three nodes, one per equivocator, after checking their signatures.
 func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
-	policy := collectPolicy[[]Evidence]{expectedCount: confirmationCount}
-	responses, err := collectResponses(ctx, c.Inspector, policy, func(ctx context.Context, target *node) ([]Evidence, error) {
-		response, err := target.getService().ListEvidence(ctx, connect.NewRequest(&bulrushv1.ListEvidenceRequest{}))
+	lists, err := collectResponses(ctx, c.Inspector, queryPolicy{count: confirmationCount}, nil, func(ctx context.Context, target *node) ([]Evidence, error) {
+		response, err := callMethod(ctx, target.getService().ListEvidence, &bulrushv1.ListEvidenceRequest{})
 		if err != nil {
 			return nil, err
 		}
@@ -71,7 +68,7 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 			return nil, err
 		}
 		isListed, network := map[Address]bool{}, c.getLatestNetwork()
-		return convert.DecodeList(response.Msg.GetEvidence(), "evidence",
+		return convert.DecodeList(response.GetEvidence(), "evidence",
 			func(message *bulrushv1.Evidence) (Evidence, error) {
 				verified, err := proof.VerifyEvidence(message.GetRecord(), network, c.verifier)
 				if err != nil {
@@ -89,11 +86,9 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 		return nil, err
 	}
 	var records []Evidence
-	for _, response := range responses {
-		for _, record := range response.value {
-			if !slices.ContainsFunc(records, func(listed Evidence) bool { return listed.Validator == record.Validator }) {
-				records = append(records, record)
-			}
+	for _, record := range slices.Concat(lists...) {
+		if !slices.ContainsFunc(records, func(listed Evidence) bool { return listed.Validator == record.Validator }) {
+			records = append(records, record)
 		}
 	}
 	return records, nil

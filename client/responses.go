@@ -56,7 +56,7 @@ func (s *submitter) handleResponse(responded *attempt, response *api.Result, lea
 func (s *submitter) recheckFee(responded *attempt, failed failure) {
 	client := s.client
 	_, _, _ = client.epochs.queries.Do(responded.target.url, func() (any, error) { // Without a transition, the refusal is false.
-		ctx, cancel := context.WithTimeout(client.lifetime, client.stragglerTimeout)
+		ctx, cancel := context.WithTimeout(client.lifetime, defaultStragglerTimeout)
 		defer cancel()
 		return nil, client.fetchTransitions(ctx, responded.target, client.getLatestNetwork().Epoch+1)
 	})

@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -53,11 +51,11 @@ type Validator struct {
 // ListValidators returns the validators as one node sees them.
 func (i *Inspector) ListValidators(ctx context.Context) (*ValidatorList, error) {
 	return runRead(ctx, i, func(ctx context.Context, target *node) (*ValidatorList, error) {
-		response, err := target.getService().ListValidators(ctx, connect.NewRequest(&bulrushv1.ListValidatorsRequest{}))
+		response, err := callMethod(ctx, target.getService().ListValidators, &bulrushv1.ListValidatorsRequest{})
 		if err != nil {
 			return nil, err
 		}
-		list := response.Msg
+		list := response
 		validators, err := convert.DecodeList(list.GetValidators(), "validators", func(message *bulrushv1.Validator) (Validator, error) {
 			validator := Validator{
 				ValidatorIndex(message.GetIndex()), message.GetName(), Address{}, Weight(message.GetWeight()), message.GetVersion(), RulesVersion(message.GetMaxRulesVersion()),
@@ -86,15 +84,15 @@ func (r *ChangeRefusal) Error() string {
 // SubmitChange offers an encoded, signed change to up to three nodes, and returns a *ChangeRefusal if all that
 // respond refuse it. The change takes effect with the transition that contains it.
 func (i *Inspector) SubmitChange(ctx context.Context, change []byte) error {
-	responses, err := collectResponses(ctx, i, collectPolicy[*ChangeRefusal]{expectedCount: confirmationCount}, func(ctx context.Context, target *node) (*ChangeRefusal, error) {
-		response, err := target.getService().SubmitChange(ctx, connect.NewRequest(&bulrushv1.SubmitChangeRequest{Change: change}))
+	refusals, err := collectResponses(ctx, i, queryPolicy{count: confirmationCount}, nil, func(ctx context.Context, target *node) (*ChangeRefusal, error) {
+		response, err := callMethod(ctx, target.getService().SubmitChange, &bulrushv1.SubmitChangeRequest{Change: change})
 		if err != nil {
 			return nil, err
 		}
-		return &ChangeRefusal{response.Msg.GetRefusalCause(), response.Msg.GetRefusalDetail()}, nil
+		return &ChangeRefusal{response.GetRefusalCause(), response.GetRefusalDetail()}, nil
 	})
-	for _, response := range responses {
-		if err = response.value; response.value.Cause == "" {
+	for _, refusal := range refusals {
+		if err = refusal; refusal.Cause == "" {
 			return nil
 		}
 	}

@@ -73,14 +73,8 @@ func newAccountCommand() *cobra.Command {
 			if balance == nil {
 				return proofErr
 			}
-			if *outputPath != "" {
-				contents, err := connected.EncodeBalanceFile(ctx, balance)
-				if err != nil {
-					return err
-				}
-				if err := writeProofFile(*outputPath, contents); err != nil {
-					return err
-				}
+			if err := writeBalanceFile(ctx, connected, balance, *outputPath); err != nil {
+				return err
 			}
 			output := buildAccountOutput(network, balance)
 			output.IsProved = current.trust.isPinned()

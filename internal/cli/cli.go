@@ -26,7 +26,7 @@ const defaultQueryTimeout = 10 * time.Second
 // NewClientCommands returns the wallet and query commands.
 func NewClientCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newTransferCommand(), newPayCommand(), newResolveCommand(), newAddressCommand(), newAccountCommand(), newLookupCommand(), newHistoryCommand(), newBlocksCommand(), newProofCommand(),
+		newTransferCommand(), newPayCommand(), newResolveCommand(), newAddressCommand(), newAccountCommand(), newLookupCommand(), newHistoryCommand(), newStatementCommand(), newBlocksCommand(), newProofCommand(),
 		newVerifyCommand(), newFaucetCommand(), newStatusCommand(), newPeersCommand(), newEvidenceCommand(), newLoadCommand(),
 	}
 }

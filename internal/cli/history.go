@@ -16,6 +16,8 @@ import (
 	"github.com/bulrush-network/bulrush/types"
 )
 
+var historyColumns = []string{"time", "height", "index", "id", "outcome", "sender", "recipient", "amount", "fee", "reference"}
+
 // historyQuery holds the flags of the history command.
 type historyQuery struct {
 	*invocation
@@ -26,7 +28,7 @@ type historyQuery struct {
 }
 
 func newHistoryCommand() *cobra.Command {
-	command, current := newNodeCommand("history ADDRESS --node URL", "List an account's transfers from an archive node, oldest first, with a proof that none is missing", defaultRangeTimeout, "ADDRESS")
+	command, current := newNodeCommand("history ADDRESS --node URL", "List an account's transfers from an archive node, with a proof that none is missing", defaultRangeTimeout, "ADDRESS")
 	current.addTrustFlags()
 	current.addBlockAgeFlag()
 	query, flags := &historyQuery{invocation: current}, command.Flags()
@@ -35,6 +37,7 @@ func newHistoryCommand() *cobra.Command {
 	flags.Var(timeFlag{&query.since, false}, "since", "the first block time, or the first day in UTC")
 	flags.Var(timeFlag{&query.until, true}, "until", "the last block time, or the last day in UTC")
 	flags.StringVar(&query.reference, "reference", "", "list only the transfers with exactly this reference")
+	flags.BoolVar(&query.selected.NewestFirst, "newest-first", false, "list the entries in reverse order")
 	flags.BoolVar(&query.isCSV, "csv", false, "print CSV with a header row")
 	flags.Bool("skip-blocks", false, "")
 	flags.Lookup("skip-blocks").Hidden = true
@@ -63,10 +66,7 @@ func (q *historyQuery) validateFlags() error {
 	if q.selected.To != 0 && q.selected.From > q.selected.To {
 		return fmt.Errorf("--from %d is above --to %d", q.selected.From, q.selected.To)
 	}
-	if !q.until.IsZero() && q.since.After(q.until) {
-		return fmt.Errorf("--since %s is after --until %s", formatBlockTime(q.since), formatBlockTime(q.until))
-	}
-	return nil
+	return validatePeriod(q.since, q.until)
 }
 
 // narrowRange limits the heights to --since and --until. An --until in the future limits none, so isSelected checks each entry too.
@@ -112,7 +112,7 @@ func (q *historyQuery) printHistory(ctx context.Context, connected *client.Clien
 	if q.isCSV {
 		// The writer keeps its first error.
 		writer := csv.NewWriter(q.command.OutOrStdout())
-		_ = writer.Write([]string{"time", "height", "index", "id", "outcome", "sender", "recipient", "amount", "fee", "reference"})
+		_ = writer.Write(historyColumns)
 		printEntry = func(output *positionedOutput) error {
 			return writer.Write(buildCSVRow(output, network.FormatAddress(q.selected.Address)))
 		}
@@ -127,16 +127,20 @@ func (q *historyQuery) printHistory(ctx context.Context, connected *client.Clien
 	q.selected.Timeout = q.timeout
 	for entry, err := range connected.StreamHistory(q.command.Context(), q.selected) {
 		if err == nil && q.isSelected(&entry) {
-			err = printEntry(&positionedOutput{
-				Height: entry.Height, Index: entry.Index, blockFields: blockFields{formatBlockTime(entry.Time), entry.Fee},
-				entryOutput: buildEntryOutput(network, entry.Entry), CollectedFees: entry.CollectedFees,
-			})
+			err = printEntry(buildHistoryOutput(network, &entry))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func buildHistoryOutput(network *client.Network, entry *client.HistoryEntry) *positionedOutput {
+	return &positionedOutput{
+		Height: entry.Height, Index: entry.Index, blockFields: blockFields{formatBlockTime(entry.Time), entry.Fee},
+		entryOutput: buildEntryOutput(network, entry.Entry), CollectedFees: entry.CollectedFees,
+	}
 }
 
 // buildCSVRow lists the fees of a block as a payment to account without an id or a sender.

@@ -16,7 +16,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
-const proofStatusHelp = ".\nThe exit status is 0 for a transfer that moved funds and for a balance, " +
+const proofStatusHelp = ".\nThe exit status is 0 for a transfer that moved funds and for a balance or a statement, " +
 	"3 for a transfer that is final with another outcome or has expired, and otherwise 1."
 
 // provedExpiryError is errExpired with the exit status of errRejected, so that a script can tell it from an invalid proof.
@@ -181,6 +181,7 @@ func newVerifyCommand() *cobra.Command {
 	command.Long = command.Short + proofStatusHelp
 	current.addThresholdFlag()
 	current.addGenesisFlag()
+	isCSV := addCSVFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if err := current.validateThreshold(); err != nil {
 			return err
@@ -196,7 +197,7 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := current.verifyFile(contents, network); err != nil {
+		if err := current.verifyFile(contents, network, *isCSV); err != nil {
 			return sanitizedError{fmt.Errorf("%s: %w", arguments[0], err)}
 		}
 		return nil
@@ -205,7 +206,7 @@ func newVerifyCommand() *cobra.Command {
 }
 
 // verifyFile checks and prints a proof of any kind.
-func (i *invocation) verifyFile(contents []byte, network *client.Network) error {
+func (i *invocation) verifyFile(contents []byte, network *client.Network, isCSV bool) error {
 	switch proof.GetFileVersion(contents) {
 	case proof.ExpiryFileVersion:
 		verified, threshold, err := client.VerifyExpiryFile(contents, network, i.getThreshold())
@@ -217,6 +218,9 @@ func (i *invocation) verifyFile(contents []byte, network *client.Network) error 
 		verified, threshold, err := client.VerifyBalanceFile(contents, network, i.getThreshold())
 		if err != nil {
 			return err
+		}
+		if verified.Opening != nil {
+			return i.printStatement(network, verified, threshold, isCSV)
 		}
 		output := buildAccountOutput(network, verified)
 		output.IsProved, output.ThresholdPercent = true, threshold

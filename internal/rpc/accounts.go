@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -37,6 +39,37 @@ func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulru
 	response := convert.EncodeAccount(account)
 	response.Proof, response.IsCurrent = encodedProof, request.Msg.GetWaitForNewBlocks() || s.isCurrent(chain.NetworkThreshold)
 	return connect.NewResponse(response), nil
+}
+
+func (s *service) FindAccounts(ctx context.Context, request *connect.Request[bulrushv1.FindAccountsRequest]) (*connect.Response[bulrushv1.FindAccountsResponse], error) {
+	addresses, err := s.parseAddresses(request.Msg.GetAddresses(), api.MaxAccountQueryCount)
+	if err := checkArguments(err); err != nil {
+		return nil, err
+	}
+	response := new(bulrushv1.FindAccountsResponse)
+	for _, address := range addresses {
+		var encodedProof []byte
+		account, err := s.backend.GetAccount(ctx, address)
+		if err == nil && account.Exists && request.Msg.GetWithProof() {
+			account, encodedProof, err = s.proveAccount(ctx, address)
+		}
+		if err := cmp.Or(err, quota.GetTask(ctx).BeginStep()); err != nil {
+			return nil, convert.EncodeError(err)
+		}
+		message := convert.EncodeAccount(account)
+		message.Proof, response.Accounts = encodedProof, append(response.Accounts, message)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *service) parseAddresses(texts []string, maxCount int) ([]chain.PublicKey, error) {
+	if len(texts) == 0 || len(texts) > maxCount {
+		return nil, fmt.Errorf("addresses has %d elements, expected 1 to %d", len(texts), maxCount)
+	}
+	return convert.DecodeList(texts, "addresses", func(text string) (chain.PublicKey, error) {
+		address, _, err := convert.ParseAddress(s.network.ChainID, text, "address")
+		return address, err
+	})
 }
 
 // proveAccount takes the state from the proof, so that both are of one height.

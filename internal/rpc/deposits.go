@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -36,15 +35,11 @@ type depositScan struct {
 }
 
 func (s *service) ReadDeposits(ctx context.Context, request *connect.Request[bulrushv1.ReadDepositsRequest]) (*connect.Response[bulrushv1.ReadDepositsResponse], error) {
-	if count := len(request.Msg.GetAddresses()); count == 0 || count > api.MaxDepositAddresses {
-		return nil, checkArguments(fmt.Errorf("addresses has %d elements, expected 1 to %d", count, api.MaxDepositAddresses))
-	}
 	scan := &depositScan{service: s, isSelected: map[chain.PublicKey]bool{}, withPath: request.Msg.GetWithPath(), next: convert.DecodePosition(request.Msg.GetFrom())}
-	addresses, addressErr := convert.DecodeList(request.Msg.GetAddresses(), "addresses", func(text string) (chain.PublicKey, error) {
-		address, _, err := convert.ParseAddress(s.network.ChainID, text, "address")
+	addresses, addressErr := s.parseAddresses(request.Msg.GetAddresses(), api.MaxDepositAddresses)
+	for _, address := range addresses {
 		scan.isSelected[address] = true
-		return address, err
-	})
+	}
 	threshold, thresholdErr := parseThreshold(request.Msg.GetThresholdPercent())
 	wait, waitErr := parseTimeout(request.Msg.GetWaitMs(), "wait_ms", 0)
 	if err := checkArguments(addressErr, thresholdErr, waitErr); err != nil {

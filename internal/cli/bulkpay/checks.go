@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,10 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 const (
-	maxConcurrentQueries = 64
+	maxConcurrentQueries = 8
 	retryDelay           = 250 * time.Millisecond
 )
 
@@ -58,43 +60,48 @@ func (j *Job) needsAccount(row *Row) bool {
 	return row.isHex || row.Amount < j.Network.Parameters.MinimumBalance
 }
 
-// accountQuery asks whether an address has an account. An address without a checksum needs a proof.
-type accountQuery struct {
-	address    client.Address
-	needsProof bool
+// listQueries returns the distinct recipients that need an account, either those in hex or the others.
+func (j *Job) listQueries(indexes []int, isHex bool) (addresses []client.Address) {
+	isListed := map[client.Address]bool{}
+	for _, index := range indexes {
+		if row := &j.Rows[index]; j.needsAccount(row) && row.isHex == isHex && !isListed[row.Recipient] {
+			addresses, isListed[row.Recipient] = append(addresses, row.Recipient), true
+		}
+	}
+	return addresses
 }
 
 // findMissingAccounts queries the recipients that need an account, in order, until maxErrorCount lack one that no row creates.
+// An address without a checksum needs a proof.
 func (j *Job) findMissingAccounts(ctx context.Context, indexes []int, isCreated map[client.Address]bool) (map[client.Address]bool, error) {
 	var mutex sync.Mutex
 	var errorCount atomic.Int64
-	isMissing, isQueried := map[client.Address]bool{}, map[accountQuery]bool{}
+	isMissing := map[client.Address]bool{}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentQueries)
-	for _, index := range indexes {
-		row := &j.Rows[index]
-		query, reader := accountQuery{row.Recipient, row.isHex}, j.TrustingClient
-		if !j.needsAccount(row) || isQueried[query] || groupContext.Err() != nil || errorCount.Load() >= maxErrorCount {
-			continue
+	for isHex, reader := range map[bool]*client.Client{true: j.Client, false: j.TrustingClient} {
+		for addresses := range slices.Chunk(j.listQueries(indexes, isHex), api.MaxAccountQueryCount) {
+			group.Go(func() error {
+				if groupContext.Err() != nil || errorCount.Load() >= maxErrorCount {
+					return nil
+				}
+				exists, err := retryQuery(groupContext, j, func(ctx context.Context) ([]bool, error) { return reader.HasAccounts(ctx, addresses) })
+				if err != nil {
+					return fmt.Errorf("look up the recipients: %w", err)
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				for position, address := range addresses {
+					if !exists[position] {
+						isMissing[address] = true
+					}
+					if !exists[position] && !isCreated[address] {
+						errorCount.Add(1)
+					}
+				}
+				return nil
+			})
 		}
-		if isQueried[query] = true; query.needsProof {
-			reader = j.Client
-		}
-		group.Go(func() error {
-			exists, err := retryQuery(groupContext, j, func(ctx context.Context) (bool, error) { return reader.HasAccount(ctx, query.address) })
-			if err != nil {
-				return fmt.Errorf("look up the recipient of line %d: %w", row.Line, err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if !exists {
-				isMissing[query.address] = true
-			}
-			if !exists && !isCreated[query.address] {
-				errorCount.Add(1)
-			}
-			return nil
-		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -111,9 +118,16 @@ func (j *Job) checkRows(ctx context.Context, indexes []int) (readyIndexes []int,
 	if err != nil {
 		return nil, fmt.Errorf("read the sender's balance: %w", err)
 	}
+	// isCreated has only the recipients that need an account, so that it stays small for most large files.
 	isCreated := map[client.Address]bool{}
 	for _, index := range indexes {
-		if row := &j.Rows[index]; !j.needsAccount(row) {
+		if row := &j.Rows[index]; j.needsAccount(row) {
+			isCreated[row.Recipient] = false
+		}
+	}
+	for _, index := range indexes {
+		row := &j.Rows[index]
+		if _, isNeeded := isCreated[row.Recipient]; isNeeded && !j.needsAccount(row) {
 			isCreated[row.Recipient] = true
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	DefaultHistoryLimit = 100
 	// MaxHistoryLimit limits the entries in one page of history.
 	MaxHistoryLimit = 1000
+	// MaxAccountQueryCount limits the addresses of one FindAccounts call.
+	MaxAccountQueryCount = 256
 )
 
 // Account is the state of one address after the block at Height.

@@ -1759,6 +1759,105 @@ func (x *GetAccountResponse) GetProof() []byte {
 	return nil
 }
 
+type FindAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 256 addresses.
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Requests the proof of each account that exists.
+	WithProof     bool `protobuf:"varint,2,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAccountsRequest) Reset() {
+	*x = FindAccountsRequest{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAccountsRequest) ProtoMessage() {}
+
+func (x *FindAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAccountsRequest.ProtoReflect.Descriptor instead.
+func (*FindAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FindAccountsRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *FindAccountsRequest) GetWithProof() bool {
+	if x != nil {
+		return x.WithProof
+	}
+	return false
+}
+
+type FindAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request, and without is_current. Their heights can differ.
+	Accounts      []*GetAccountResponse `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAccountsResponse) Reset() {
+	*x = FindAccountsResponse{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAccountsResponse) ProtoMessage() {}
+
+func (x *FindAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAccountsResponse.ProtoReflect.Descriptor instead.
+func (*FindAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FindAccountsResponse) GetAccounts() []*GetAccountResponse {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
 type GetAccountProofsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1770,7 +1869,7 @@ type GetAccountProofsRequest struct {
 
 func (x *GetAccountProofsRequest) Reset() {
 	*x = GetAccountProofsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1881,7 @@ func (x *GetAccountProofsRequest) String() string {
 func (*GetAccountProofsRequest) ProtoMessage() {}
 
 func (x *GetAccountProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[23]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1894,7 @@ func (x *GetAccountProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountProofsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountProofsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{23}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetAccountProofsRequest) GetAddress() string {
@@ -1823,7 +1922,7 @@ type AccountProof struct {
 
 func (x *AccountProof) Reset() {
 	*x = AccountProof{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1934,7 @@ func (x *AccountProof) String() string {
 func (*AccountProof) ProtoMessage() {}
 
 func (x *AccountProof) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[24]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1947,7 @@ func (x *AccountProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountProof.ProtoReflect.Descriptor instead.
 func (*AccountProof) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{24}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AccountProof) GetCommitHeight() uint64 {
@@ -1877,7 +1976,7 @@ type GetAccountProofsResponse struct {
 
 func (x *GetAccountProofsResponse) Reset() {
 	*x = GetAccountProofsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1988,7 @@ func (x *GetAccountProofsResponse) String() string {
 func (*GetAccountProofsResponse) ProtoMessage() {}
 
 func (x *GetAccountProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[25]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2001,7 @@ func (x *GetAccountProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountProofsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountProofsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{25}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetAccountProofsResponse) GetEarlier() *AccountProof {
@@ -1929,7 +2028,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2040,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[26]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2053,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{26}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Position) GetHeight() uint64 {
@@ -1988,7 +2087,7 @@ type ListAccountTransfersRequest struct {
 
 func (x *ListAccountTransfersRequest) Reset() {
 	*x = ListAccountTransfersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2099,7 @@ func (x *ListAccountTransfersRequest) String() string {
 func (*ListAccountTransfersRequest) ProtoMessage() {}
 
 func (x *ListAccountTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[27]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2112,7 @@ func (x *ListAccountTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountTransfersRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{27}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListAccountTransfersRequest) GetAddress() string {
@@ -2073,7 +2172,7 @@ type ListAccountTransfersResponse struct {
 
 func (x *ListAccountTransfersResponse) Reset() {
 	*x = ListAccountTransfersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2184,7 @@ func (x *ListAccountTransfersResponse) String() string {
 func (*ListAccountTransfersResponse) ProtoMessage() {}
 
 func (x *ListAccountTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[28]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2197,7 @@ func (x *ListAccountTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{28}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListAccountTransfersResponse) GetEntries() []*PositionedEntry {
@@ -2144,7 +2243,7 @@ type ReadDepositsRequest struct {
 
 func (x *ReadDepositsRequest) Reset() {
 	*x = ReadDepositsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2255,7 @@ func (x *ReadDepositsRequest) String() string {
 func (*ReadDepositsRequest) ProtoMessage() {}
 
 func (x *ReadDepositsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[29]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2268,7 @@ func (x *ReadDepositsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDepositsRequest.ProtoReflect.Descriptor instead.
 func (*ReadDepositsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{29}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadDepositsRequest) GetAddresses() []string {
@@ -2219,7 +2318,7 @@ type ReadDepositsResponse struct {
 
 func (x *ReadDepositsResponse) Reset() {
 	*x = ReadDepositsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2330,7 @@ func (x *ReadDepositsResponse) String() string {
 func (*ReadDepositsResponse) ProtoMessage() {}
 
 func (x *ReadDepositsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[30]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2343,7 @@ func (x *ReadDepositsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDepositsResponse.ProtoReflect.Descriptor instead.
 func (*ReadDepositsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{30}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadDepositsResponse) GetEntries() []*PositionedEntry {
@@ -2286,7 +2385,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2397,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[31]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2410,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{31}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -2423,7 +2522,7 @@ type BlockRange struct {
 
 func (x *BlockRange) Reset() {
 	*x = BlockRange{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2534,7 @@ func (x *BlockRange) String() string {
 func (*BlockRange) ProtoMessage() {}
 
 func (x *BlockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[32]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2547,7 @@ func (x *BlockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRange.ProtoReflect.Descriptor instead.
 func (*BlockRange) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{32}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BlockRange) GetFromHeight() uint64 {
@@ -2506,7 +2605,7 @@ type ReadBlocksRequest struct {
 
 func (x *ReadBlocksRequest) Reset() {
 	*x = ReadBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2617,7 @@ func (x *ReadBlocksRequest) String() string {
 func (*ReadBlocksRequest) ProtoMessage() {}
 
 func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[33]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2630,7 @@ func (x *ReadBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ReadBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{33}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadBlocksRequest) GetRange() *BlockRange {
@@ -2570,7 +2669,7 @@ type ReadBlocksResponse struct {
 
 func (x *ReadBlocksResponse) Reset() {
 	*x = ReadBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2681,7 @@ func (x *ReadBlocksResponse) String() string {
 func (*ReadBlocksResponse) ProtoMessage() {}
 
 func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[34]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2694,7 @@ func (x *ReadBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ReadBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{34}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadBlocksResponse) GetBlocks() []*Block {
@@ -2628,7 +2727,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2739,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[35]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2752,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{35}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamBlocksRequest) GetRange() *BlockRange {
@@ -2672,7 +2771,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2783,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[36]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2796,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{36}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -2721,7 +2820,7 @@ type GetCommitChainRequest struct {
 
 func (x *GetCommitChainRequest) Reset() {
 	*x = GetCommitChainRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2832,7 @@ func (x *GetCommitChainRequest) String() string {
 func (*GetCommitChainRequest) ProtoMessage() {}
 
 func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[37]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2845,7 @@ func (x *GetCommitChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitChainRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{37}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetCommitChainRequest) GetHeight() uint64 {
@@ -2786,7 +2885,7 @@ type GetCommitChainResponse struct {
 
 func (x *GetCommitChainResponse) Reset() {
 	*x = GetCommitChainResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2897,7 @@ func (x *GetCommitChainResponse) String() string {
 func (*GetCommitChainResponse) ProtoMessage() {}
 
 func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[38]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2910,7 @@ func (x *GetCommitChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitChainResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitChainResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{38}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetCommitChainResponse) GetCommitChain() *CommitChain {
@@ -2832,7 +2931,7 @@ type StreamCommitChainsRequest struct {
 
 func (x *StreamCommitChainsRequest) Reset() {
 	*x = StreamCommitChainsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2943,7 @@ func (x *StreamCommitChainsRequest) String() string {
 func (*StreamCommitChainsRequest) ProtoMessage() {}
 
 func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[39]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2956,7 @@ func (x *StreamCommitChainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsRequest.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{39}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StreamCommitChainsRequest) GetFromHeight() uint64 {
@@ -2883,7 +2982,7 @@ type StreamCommitChainsResponse struct {
 
 func (x *StreamCommitChainsResponse) Reset() {
 	*x = StreamCommitChainsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2994,7 @@ func (x *StreamCommitChainsResponse) String() string {
 func (*StreamCommitChainsResponse) ProtoMessage() {}
 
 func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[40]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3007,7 @@ func (x *StreamCommitChainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommitChainsResponse.ProtoReflect.Descriptor instead.
 func (*StreamCommitChainsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{40}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StreamCommitChainsResponse) GetCommitChain() *CommitChain {
@@ -2928,7 +3027,7 @@ type Pruned struct {
 
 func (x *Pruned) Reset() {
 	*x = Pruned{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3039,7 @@ func (x *Pruned) String() string {
 func (*Pruned) ProtoMessage() {}
 
 func (x *Pruned) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[41]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3052,7 @@ func (x *Pruned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pruned.ProtoReflect.Descriptor instead.
 func (*Pruned) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{41}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Pruned) GetEarliestHeight() uint64 {
@@ -2971,7 +3070,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3082,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[42]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3095,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{42}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
 }
 
 type CatchUpProgress struct {
@@ -3012,7 +3111,7 @@ type CatchUpProgress struct {
 
 func (x *CatchUpProgress) Reset() {
 	*x = CatchUpProgress{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3123,7 @@ func (x *CatchUpProgress) String() string {
 func (*CatchUpProgress) ProtoMessage() {}
 
 func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3136,7 @@ func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
 func (*CatchUpProgress) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CatchUpProgress) GetPhase() string {
@@ -3114,7 +3213,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3225,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3238,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetStatusResponse) GetState() string {
@@ -3318,7 +3417,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3429,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3442,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
 }
 
 type Peer struct {
@@ -3372,7 +3471,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3483,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3496,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Peer) GetPublicKey() string {
@@ -3507,7 +3606,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3618,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3631,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListPeersResponse) GetPeers() []*Peer {
@@ -3550,7 +3649,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3661,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3674,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
 }
 
 type Evidence struct {
@@ -3592,7 +3691,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3703,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3716,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Evidence) GetValidator() string {
@@ -3657,7 +3756,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3768,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3781,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3700,7 +3799,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3811,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3824,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{53}
 }
 
 type GetGenesisResponse struct {
@@ -3739,7 +3838,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3850,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3863,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetGenesisResponse) GetChainId() string {
@@ -3790,7 +3889,7 @@ type RequestFundsRequest struct {
 
 func (x *RequestFundsRequest) Reset() {
 	*x = RequestFundsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3901,7 @@ func (x *RequestFundsRequest) String() string {
 func (*RequestFundsRequest) ProtoMessage() {}
 
 func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3914,7 @@ func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsRequest.ProtoReflect.Descriptor instead.
 func (*RequestFundsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{53}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RequestFundsRequest) GetAddress() string {
@@ -3835,7 +3934,7 @@ type RequestFundsResponse struct {
 
 func (x *RequestFundsResponse) Reset() {
 	*x = RequestFundsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3946,7 @@ func (x *RequestFundsResponse) String() string {
 func (*RequestFundsResponse) ProtoMessage() {}
 
 func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3959,7 @@ func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsResponse.ProtoReflect.Descriptor instead.
 func (*RequestFundsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{54}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RequestFundsResponse) GetTransfer() *Transfer {
@@ -3888,7 +3987,7 @@ type ReadRecordsRequest struct {
 
 func (x *ReadRecordsRequest) Reset() {
 	*x = ReadRecordsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +3999,7 @@ func (x *ReadRecordsRequest) String() string {
 func (*ReadRecordsRequest) ProtoMessage() {}
 
 func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3913,7 +4012,7 @@ func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{55}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReadRecordsRequest) GetLastHeight() uint64 {
@@ -3942,7 +4041,7 @@ type ReadRecordsResponse struct {
 
 func (x *ReadRecordsResponse) Reset() {
 	*x = ReadRecordsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4053,7 @@ func (x *ReadRecordsResponse) String() string {
 func (*ReadRecordsResponse) ProtoMessage() {}
 
 func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4066,7 @@ func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{56}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReadRecordsResponse) GetRecords() [][]byte {
@@ -4135,7 +4234,13 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\ventry_count\x18\a \x01(\x04R\n" +
 	"entryCount\x12\"\n" +
 	"\rblock_time_ms\x18\b \x01(\x04R\vblockTimeMs\x12\x14\n" +
-	"\x05proof\x18\t \x01(\fR\x05proofJ\x04\b\x03\x10\x04R\x05nonce\"K\n" +
+	"\x05proof\x18\t \x01(\fR\x05proofJ\x04\b\x03\x10\x04R\x05nonce\"R\n" +
+	"\x13FindAccountsRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
+	"\n" +
+	"with_proof\x18\x02 \x01(\bR\twithProof\"R\n" +
+	"\x14FindAccountsResponse\x12:\n" +
+	"\baccounts\x18\x01 \x03(\v2\x1e.bulrush.v1.GetAccountResponseR\baccounts\"K\n" +
 	"\x17GetAccountProofsRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"I\n" +
@@ -4301,7 +4406,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\"Q\n" +
 	"\x13ReadRecordsResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\x91\x10\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\xe4\x10\n" +
 	"\x0eBulrushService\x12l\n" +
 	"\x15GetTransferParameters\x12(.bulrush.v1.GetTransferParametersRequest\x1a).bulrush.v1.GetTransferParametersResponse\x12?\n" +
 	"\x06Submit\x12\x19.bulrush.v1.SubmitRequest\x1a\x1a.bulrush.v1.SubmitResponse\x12U\n" +
@@ -4311,7 +4416,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\bGetProof\x12\x1b.bulrush.v1.GetProofRequest\x1a\x1c.bulrush.v1.GetProofResponse\x12Z\n" +
 	"\x0fGetExpiryProofs\x12\".bulrush.v1.GetExpiryProofsRequest\x1a#.bulrush.v1.GetExpiryProofsResponse\x12K\n" +
 	"\n" +
-	"GetAccount\x12\x1d.bulrush.v1.GetAccountRequest\x1a\x1e.bulrush.v1.GetAccountResponse\x12]\n" +
+	"GetAccount\x12\x1d.bulrush.v1.GetAccountRequest\x1a\x1e.bulrush.v1.GetAccountResponse\x12Q\n" +
+	"\fFindAccounts\x12\x1f.bulrush.v1.FindAccountsRequest\x1a .bulrush.v1.FindAccountsResponse\x12]\n" +
 	"\x10GetAccountProofs\x12#.bulrush.v1.GetAccountProofsRequest\x1a$.bulrush.v1.GetAccountProofsResponse\x12i\n" +
 	"\x14ListAccountTransfers\x12'.bulrush.v1.ListAccountTransfersRequest\x1a(.bulrush.v1.ListAccountTransfersResponse\x12Q\n" +
 	"\fReadDeposits\x12\x1f.bulrush.v1.ReadDepositsRequest\x1a .bulrush.v1.ReadDepositsResponse\x12K\n" +
@@ -4343,7 +4449,7 @@ func file_bulrush_v1_bulrush_proto_rawDescGZIP() []byte {
 	return file_bulrush_v1_bulrush_proto_rawDescData
 }
 
-var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*Transfer)(nil),                      // 0: bulrush.v1.Transfer
 	(*GetTransferParametersRequest)(nil),  // 1: bulrush.v1.GetTransferParametersRequest
@@ -4368,46 +4474,48 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*GetExpiryProofsResponse)(nil),       // 20: bulrush.v1.GetExpiryProofsResponse
 	(*GetAccountRequest)(nil),             // 21: bulrush.v1.GetAccountRequest
 	(*GetAccountResponse)(nil),            // 22: bulrush.v1.GetAccountResponse
-	(*GetAccountProofsRequest)(nil),       // 23: bulrush.v1.GetAccountProofsRequest
-	(*AccountProof)(nil),                  // 24: bulrush.v1.AccountProof
-	(*GetAccountProofsResponse)(nil),      // 25: bulrush.v1.GetAccountProofsResponse
-	(*Position)(nil),                      // 26: bulrush.v1.Position
-	(*ListAccountTransfersRequest)(nil),   // 27: bulrush.v1.ListAccountTransfersRequest
-	(*ListAccountTransfersResponse)(nil),  // 28: bulrush.v1.ListAccountTransfersResponse
-	(*ReadDepositsRequest)(nil),           // 29: bulrush.v1.ReadDepositsRequest
-	(*ReadDepositsResponse)(nil),          // 30: bulrush.v1.ReadDepositsResponse
-	(*Block)(nil),                         // 31: bulrush.v1.Block
-	(*BlockRange)(nil),                    // 32: bulrush.v1.BlockRange
-	(*ReadBlocksRequest)(nil),             // 33: bulrush.v1.ReadBlocksRequest
-	(*ReadBlocksResponse)(nil),            // 34: bulrush.v1.ReadBlocksResponse
-	(*StreamBlocksRequest)(nil),           // 35: bulrush.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),          // 36: bulrush.v1.StreamBlocksResponse
-	(*GetCommitChainRequest)(nil),         // 37: bulrush.v1.GetCommitChainRequest
-	(*GetCommitChainResponse)(nil),        // 38: bulrush.v1.GetCommitChainResponse
-	(*StreamCommitChainsRequest)(nil),     // 39: bulrush.v1.StreamCommitChainsRequest
-	(*StreamCommitChainsResponse)(nil),    // 40: bulrush.v1.StreamCommitChainsResponse
-	(*Pruned)(nil),                        // 41: bulrush.v1.Pruned
-	(*GetStatusRequest)(nil),              // 42: bulrush.v1.GetStatusRequest
-	(*CatchUpProgress)(nil),               // 43: bulrush.v1.CatchUpProgress
-	(*GetStatusResponse)(nil),             // 44: bulrush.v1.GetStatusResponse
-	(*ListPeersRequest)(nil),              // 45: bulrush.v1.ListPeersRequest
-	(*Peer)(nil),                          // 46: bulrush.v1.Peer
-	(*ListPeersResponse)(nil),             // 47: bulrush.v1.ListPeersResponse
-	(*ListEvidenceRequest)(nil),           // 48: bulrush.v1.ListEvidenceRequest
-	(*Evidence)(nil),                      // 49: bulrush.v1.Evidence
-	(*ListEvidenceResponse)(nil),          // 50: bulrush.v1.ListEvidenceResponse
-	(*GetGenesisRequest)(nil),             // 51: bulrush.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),            // 52: bulrush.v1.GetGenesisResponse
-	(*RequestFundsRequest)(nil),           // 53: bulrush.v1.RequestFundsRequest
-	(*RequestFundsResponse)(nil),          // 54: bulrush.v1.RequestFundsResponse
-	(*ReadRecordsRequest)(nil),            // 55: bulrush.v1.ReadRecordsRequest
-	(*ReadRecordsResponse)(nil),           // 56: bulrush.v1.ReadRecordsResponse
-	(*ListTransitionsRequest)(nil),        // 57: bulrush.v1.ListTransitionsRequest
-	(*SubmitChangeRequest)(nil),           // 58: bulrush.v1.SubmitChangeRequest
-	(*ListValidatorsRequest)(nil),         // 59: bulrush.v1.ListValidatorsRequest
-	(*ListTransitionsResponse)(nil),       // 60: bulrush.v1.ListTransitionsResponse
-	(*SubmitChangeResponse)(nil),          // 61: bulrush.v1.SubmitChangeResponse
-	(*ListValidatorsResponse)(nil),        // 62: bulrush.v1.ListValidatorsResponse
+	(*FindAccountsRequest)(nil),           // 23: bulrush.v1.FindAccountsRequest
+	(*FindAccountsResponse)(nil),          // 24: bulrush.v1.FindAccountsResponse
+	(*GetAccountProofsRequest)(nil),       // 25: bulrush.v1.GetAccountProofsRequest
+	(*AccountProof)(nil),                  // 26: bulrush.v1.AccountProof
+	(*GetAccountProofsResponse)(nil),      // 27: bulrush.v1.GetAccountProofsResponse
+	(*Position)(nil),                      // 28: bulrush.v1.Position
+	(*ListAccountTransfersRequest)(nil),   // 29: bulrush.v1.ListAccountTransfersRequest
+	(*ListAccountTransfersResponse)(nil),  // 30: bulrush.v1.ListAccountTransfersResponse
+	(*ReadDepositsRequest)(nil),           // 31: bulrush.v1.ReadDepositsRequest
+	(*ReadDepositsResponse)(nil),          // 32: bulrush.v1.ReadDepositsResponse
+	(*Block)(nil),                         // 33: bulrush.v1.Block
+	(*BlockRange)(nil),                    // 34: bulrush.v1.BlockRange
+	(*ReadBlocksRequest)(nil),             // 35: bulrush.v1.ReadBlocksRequest
+	(*ReadBlocksResponse)(nil),            // 36: bulrush.v1.ReadBlocksResponse
+	(*StreamBlocksRequest)(nil),           // 37: bulrush.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),          // 38: bulrush.v1.StreamBlocksResponse
+	(*GetCommitChainRequest)(nil),         // 39: bulrush.v1.GetCommitChainRequest
+	(*GetCommitChainResponse)(nil),        // 40: bulrush.v1.GetCommitChainResponse
+	(*StreamCommitChainsRequest)(nil),     // 41: bulrush.v1.StreamCommitChainsRequest
+	(*StreamCommitChainsResponse)(nil),    // 42: bulrush.v1.StreamCommitChainsResponse
+	(*Pruned)(nil),                        // 43: bulrush.v1.Pruned
+	(*GetStatusRequest)(nil),              // 44: bulrush.v1.GetStatusRequest
+	(*CatchUpProgress)(nil),               // 45: bulrush.v1.CatchUpProgress
+	(*GetStatusResponse)(nil),             // 46: bulrush.v1.GetStatusResponse
+	(*ListPeersRequest)(nil),              // 47: bulrush.v1.ListPeersRequest
+	(*Peer)(nil),                          // 48: bulrush.v1.Peer
+	(*ListPeersResponse)(nil),             // 49: bulrush.v1.ListPeersResponse
+	(*ListEvidenceRequest)(nil),           // 50: bulrush.v1.ListEvidenceRequest
+	(*Evidence)(nil),                      // 51: bulrush.v1.Evidence
+	(*ListEvidenceResponse)(nil),          // 52: bulrush.v1.ListEvidenceResponse
+	(*GetGenesisRequest)(nil),             // 53: bulrush.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),            // 54: bulrush.v1.GetGenesisResponse
+	(*RequestFundsRequest)(nil),           // 55: bulrush.v1.RequestFundsRequest
+	(*RequestFundsResponse)(nil),          // 56: bulrush.v1.RequestFundsResponse
+	(*ReadRecordsRequest)(nil),            // 57: bulrush.v1.ReadRecordsRequest
+	(*ReadRecordsResponse)(nil),           // 58: bulrush.v1.ReadRecordsResponse
+	(*ListTransitionsRequest)(nil),        // 59: bulrush.v1.ListTransitionsRequest
+	(*SubmitChangeRequest)(nil),           // 60: bulrush.v1.SubmitChangeRequest
+	(*ListValidatorsRequest)(nil),         // 61: bulrush.v1.ListValidatorsRequest
+	(*ListTransitionsResponse)(nil),       // 62: bulrush.v1.ListTransitionsResponse
+	(*SubmitChangeResponse)(nil),          // 63: bulrush.v1.SubmitChangeResponse
+	(*ListValidatorsResponse)(nil),        // 64: bulrush.v1.ListValidatorsResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	14, // 0: bulrush.v1.GetTransferParametersResponse.commit_chain:type_name -> bulrush.v1.CommitChain
@@ -4423,79 +4531,82 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	14, // 10: bulrush.v1.GetProofResponse.commit_chain:type_name -> bulrush.v1.CommitChain
 	17, // 11: bulrush.v1.GetExpiryProofsRequest.transfers:type_name -> bulrush.v1.ExpiryQuery
 	19, // 12: bulrush.v1.GetExpiryProofsResponse.proofs:type_name -> bulrush.v1.ExpiryProof
-	24, // 13: bulrush.v1.GetAccountProofsResponse.earlier:type_name -> bulrush.v1.AccountProof
-	24, // 14: bulrush.v1.GetAccountProofsResponse.later:type_name -> bulrush.v1.AccountProof
-	26, // 15: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
-	13, // 16: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
-	26, // 17: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
-	26, // 18: bulrush.v1.ReadDepositsRequest.from:type_name -> bulrush.v1.Position
-	13, // 19: bulrush.v1.ReadDepositsResponse.entries:type_name -> bulrush.v1.PositionedEntry
-	26, // 20: bulrush.v1.ReadDepositsResponse.next:type_name -> bulrush.v1.Position
-	12, // 21: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
-	32, // 22: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	31, // 23: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
-	32, // 24: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	31, // 25: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
-	14, // 26: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	14, // 27: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	43, // 28: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
-	46, // 29: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
-	49, // 30: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
-	0,  // 31: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
-	3,  // 32: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	1,  // 33: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
-	4,  // 34: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	6,  // 35: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	6,  // 36: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
-	10, // 37: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	15, // 38: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	18, // 39: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
-	21, // 40: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	23, // 41: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
-	27, // 42: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	29, // 43: bulrush.v1.BulrushService.ReadDeposits:input_type -> bulrush.v1.ReadDepositsRequest
-	33, // 44: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	35, // 45: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	55, // 46: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
-	37, // 47: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	39, // 48: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	42, // 49: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	45, // 50: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	48, // 51: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	51, // 52: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	57, // 53: bulrush.v1.BulrushService.ListTransitions:input_type -> bulrush.v1.ListTransitionsRequest
-	58, // 54: bulrush.v1.BulrushService.SubmitChange:input_type -> bulrush.v1.SubmitChangeRequest
-	59, // 55: bulrush.v1.BulrushService.ListValidators:input_type -> bulrush.v1.ListValidatorsRequest
-	53, // 56: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	2,  // 57: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
-	5,  // 58: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	9,  // 59: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	9,  // 60: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
-	11, // 61: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	16, // 62: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	20, // 63: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
-	22, // 64: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	25, // 65: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
-	28, // 66: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	30, // 67: bulrush.v1.BulrushService.ReadDeposits:output_type -> bulrush.v1.ReadDepositsResponse
-	34, // 68: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	36, // 69: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	56, // 70: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	38, // 71: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	40, // 72: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	44, // 73: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	47, // 74: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	50, // 75: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	52, // 76: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	60, // 77: bulrush.v1.BulrushService.ListTransitions:output_type -> bulrush.v1.ListTransitionsResponse
-	61, // 78: bulrush.v1.BulrushService.SubmitChange:output_type -> bulrush.v1.SubmitChangeResponse
-	62, // 79: bulrush.v1.BulrushService.ListValidators:output_type -> bulrush.v1.ListValidatorsResponse
-	54, // 80: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	57, // [57:81] is the sub-list for method output_type
-	33, // [33:57] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	22, // 13: bulrush.v1.FindAccountsResponse.accounts:type_name -> bulrush.v1.GetAccountResponse
+	26, // 14: bulrush.v1.GetAccountProofsResponse.earlier:type_name -> bulrush.v1.AccountProof
+	26, // 15: bulrush.v1.GetAccountProofsResponse.later:type_name -> bulrush.v1.AccountProof
+	28, // 16: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
+	13, // 17: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	28, // 18: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
+	28, // 19: bulrush.v1.ReadDepositsRequest.from:type_name -> bulrush.v1.Position
+	13, // 20: bulrush.v1.ReadDepositsResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	28, // 21: bulrush.v1.ReadDepositsResponse.next:type_name -> bulrush.v1.Position
+	12, // 22: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
+	34, // 23: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	33, // 24: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
+	34, // 25: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	33, // 26: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
+	14, // 27: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	14, // 28: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	45, // 29: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
+	48, // 30: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
+	51, // 31: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
+	0,  // 32: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
+	3,  // 33: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
+	1,  // 34: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
+	4,  // 35: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	6,  // 36: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	6,  // 37: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
+	10, // 38: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	15, // 39: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	18, // 40: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
+	21, // 41: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	23, // 42: bulrush.v1.BulrushService.FindAccounts:input_type -> bulrush.v1.FindAccountsRequest
+	25, // 43: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
+	29, // 44: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	31, // 45: bulrush.v1.BulrushService.ReadDeposits:input_type -> bulrush.v1.ReadDepositsRequest
+	35, // 46: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	37, // 47: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	57, // 48: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	39, // 49: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	41, // 50: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	44, // 51: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	47, // 52: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	50, // 53: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	53, // 54: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	59, // 55: bulrush.v1.BulrushService.ListTransitions:input_type -> bulrush.v1.ListTransitionsRequest
+	60, // 56: bulrush.v1.BulrushService.SubmitChange:input_type -> bulrush.v1.SubmitChangeRequest
+	61, // 57: bulrush.v1.BulrushService.ListValidators:input_type -> bulrush.v1.ListValidatorsRequest
+	55, // 58: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	2,  // 59: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
+	5,  // 60: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	9,  // 61: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	9,  // 62: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
+	11, // 63: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	16, // 64: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	20, // 65: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
+	22, // 66: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	24, // 67: bulrush.v1.BulrushService.FindAccounts:output_type -> bulrush.v1.FindAccountsResponse
+	27, // 68: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
+	30, // 69: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	32, // 70: bulrush.v1.BulrushService.ReadDeposits:output_type -> bulrush.v1.ReadDepositsResponse
+	36, // 71: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	38, // 72: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	58, // 73: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	40, // 74: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	42, // 75: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	46, // 76: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	49, // 77: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	52, // 78: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	54, // 79: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	62, // 80: bulrush.v1.BulrushService.ListTransitions:output_type -> bulrush.v1.ListTransitionsResponse
+	63, // 81: bulrush.v1.BulrushService.SubmitChange:output_type -> bulrush.v1.SubmitChangeResponse
+	64, // 82: bulrush.v1.BulrushService.ListValidators:output_type -> bulrush.v1.ListValidatorsResponse
+	56, // 83: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	59, // [59:84] is the sub-list for method output_type
+	34, // [34:59] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_bulrush_v1_bulrush_proto_init() }
@@ -4512,7 +4623,7 @@ func file_bulrush_v1_bulrush_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulrush_v1_bulrush_proto_rawDesc), len(file_bulrush_v1_bulrush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

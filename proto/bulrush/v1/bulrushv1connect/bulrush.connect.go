@@ -59,6 +59,9 @@ const (
 	// BulrushServiceGetAccountProcedure is the fully-qualified name of the BulrushService's GetAccount
 	// RPC.
 	BulrushServiceGetAccountProcedure = "/bulrush.v1.BulrushService/GetAccount"
+	// BulrushServiceFindAccountsProcedure is the fully-qualified name of the BulrushService's
+	// FindAccounts RPC.
+	BulrushServiceFindAccountsProcedure = "/bulrush.v1.BulrushService/FindAccounts"
 	// BulrushServiceGetAccountProofsProcedure is the fully-qualified name of the BulrushService's
 	// GetAccountProofs RPC.
 	BulrushServiceGetAccountProofsProcedure = "/bulrush.v1.BulrushService/GetAccountProofs"
@@ -127,6 +130,8 @@ type BulrushServiceClient interface {
 	GetExpiryProofs(context.Context, *connect.Request[v1.GetExpiryProofsRequest]) (*connect.Response[v1.GetExpiryProofsResponse], error)
 	// Returns the balance of an account.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
+	// Tells which of many addresses have an account.
+	FindAccounts(context.Context, *connect.Request[v1.FindAccountsRequest]) (*connect.Response[v1.FindAccountsResponse], error)
 	// Returns proofs of the states of an account that enclose a height. Archive nodes only, except for height 0.
 	GetAccountProofs(context.Context, *connect.Request[v1.GetAccountProofsRequest]) (*connect.Response[v1.GetAccountProofsResponse], error)
 	// Lists the transfers of an account, oldest first. Archive nodes only.
@@ -218,6 +223,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+BulrushServiceGetAccountProcedure,
 			connect.WithSchema(bulrushServiceMethods.ByName("GetAccount")),
+			connect.WithClientOptions(opts...),
+		),
+		findAccounts: connect.NewClient[v1.FindAccountsRequest, v1.FindAccountsResponse](
+			httpClient,
+			baseURL+BulrushServiceFindAccountsProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("FindAccounts")),
 			connect.WithClientOptions(opts...),
 		),
 		getAccountProofs: connect.NewClient[v1.GetAccountProofsRequest, v1.GetAccountProofsResponse](
@@ -329,6 +340,7 @@ type bulrushServiceClient struct {
 	getProof              *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
 	getExpiryProofs       *connect.Client[v1.GetExpiryProofsRequest, v1.GetExpiryProofsResponse]
 	getAccount            *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
+	findAccounts          *connect.Client[v1.FindAccountsRequest, v1.FindAccountsResponse]
 	getAccountProofs      *connect.Client[v1.GetAccountProofsRequest, v1.GetAccountProofsResponse]
 	listAccountTransfers  *connect.Client[v1.ListAccountTransfersRequest, v1.ListAccountTransfersResponse]
 	readDeposits          *connect.Client[v1.ReadDepositsRequest, v1.ReadDepositsResponse]
@@ -385,6 +397,11 @@ func (c *bulrushServiceClient) GetExpiryProofs(ctx context.Context, req *connect
 // GetAccount calls bulrush.v1.BulrushService.GetAccount.
 func (c *bulrushServiceClient) GetAccount(ctx context.Context, req *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {
 	return c.getAccount.CallUnary(ctx, req)
+}
+
+// FindAccounts calls bulrush.v1.BulrushService.FindAccounts.
+func (c *bulrushServiceClient) FindAccounts(ctx context.Context, req *connect.Request[v1.FindAccountsRequest]) (*connect.Response[v1.FindAccountsResponse], error) {
+	return c.findAccounts.CallUnary(ctx, req)
 }
 
 // GetAccountProofs calls bulrush.v1.BulrushService.GetAccountProofs.
@@ -485,6 +502,8 @@ type BulrushServiceHandler interface {
 	GetExpiryProofs(context.Context, *connect.Request[v1.GetExpiryProofsRequest]) (*connect.Response[v1.GetExpiryProofsResponse], error)
 	// Returns the balance of an account.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
+	// Tells which of many addresses have an account.
+	FindAccounts(context.Context, *connect.Request[v1.FindAccountsRequest]) (*connect.Response[v1.FindAccountsResponse], error)
 	// Returns proofs of the states of an account that enclose a height. Archive nodes only, except for height 0.
 	GetAccountProofs(context.Context, *connect.Request[v1.GetAccountProofsRequest]) (*connect.Response[v1.GetAccountProofsResponse], error)
 	// Lists the transfers of an account, oldest first. Archive nodes only.
@@ -572,6 +591,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		BulrushServiceGetAccountProcedure,
 		svc.GetAccount,
 		connect.WithSchema(bulrushServiceMethods.ByName("GetAccount")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bulrushServiceFindAccountsHandler := connect.NewUnaryHandler(
+		BulrushServiceFindAccountsProcedure,
+		svc.FindAccounts,
+		connect.WithSchema(bulrushServiceMethods.ByName("FindAccounts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	bulrushServiceGetAccountProofsHandler := connect.NewUnaryHandler(
@@ -688,6 +713,8 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 			bulrushServiceGetExpiryProofsHandler.ServeHTTP(w, r)
 		case BulrushServiceGetAccountProcedure:
 			bulrushServiceGetAccountHandler.ServeHTTP(w, r)
+		case BulrushServiceFindAccountsProcedure:
+			bulrushServiceFindAccountsHandler.ServeHTTP(w, r)
 		case BulrushServiceGetAccountProofsProcedure:
 			bulrushServiceGetAccountProofsHandler.ServeHTTP(w, r)
 		case BulrushServiceListAccountTransfersProcedure:
@@ -759,6 +786,10 @@ func (UnimplementedBulrushServiceHandler) GetExpiryProofs(context.Context, *conn
 
 func (UnimplementedBulrushServiceHandler) GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.GetAccount is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) FindAccounts(context.Context, *connect.Request[v1.FindAccountsRequest]) (*connect.Response[v1.FindAccountsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.FindAccounts is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) GetAccountProofs(context.Context, *connect.Request[v1.GetAccountProofsRequest]) (*connect.Response[v1.GetAccountProofsResponse], error) {
