@@ -69,6 +69,7 @@ func buildVectorGenesis() *genesis.Document {
 		{Name: "b", Key: deriveVectorKey(11), Weight: 300, Address: "127.0.0.1:2", OperatorKey: deriveVectorKey(12)},
 	}, genesis.AccountsSummary{Count: 1, Supply: client.MaxAmount, SHA256: chain.Hash{1}})
 	document.Salt, document.PredecessorChainID, document.PredecessorSealRoot = chain.Hash{2}, chain.Hash{3}, chain.Hash{4}
+	document.CreatedAt = 1_800_000_000
 	document.PredecessorCommit = genesis.ExportedCommit{Height: 5, Hash: chain.Hash{6}}
 	document.Governance = membership.Governance{Threshold: 1, Keys: []chain.PublicKey{deriveVectorKey(13), deriveVectorKey(14)}}
 	return document

@@ -1,0 +1,126 @@
+// Fetches and caches proved commits, and derives the present from their times.
+import { requireCondition } from "./encoding.js";
+import { DEFAULT_THRESHOLD_PERCENT, type Network } from "./network.js";
+import { type ApiNode, CONFIRMATION_COUNT, type NodeSet, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
+import { addTransitions, type CommitChain, ForkError, type ProvedCommit, UnknownEpochError, verifyCommitChain } from "./proof/epochs.js";
+
+const MAX_CACHED_COMMIT_COUNT = 16_384;
+/** The time for which a node may wait for the proof of a height that some node has reported as final. */
+const PROOF_TIMEOUT_MS = 5000;
+const CLOCK_TIMEOUT_MS = 30_000;
+/** A certified time is used for this part of the expiry window. */
+const MAX_AGE_FRACTION = 1 / 12;
+/** A certified time agrees with the local clock if they differ by less than this part of the window. */
+const TOLERANCE_FRACTION = 1 / 4;
+
+/** Runs one task per key at a time, and shares its result. */
+class SharedTasks<Value> {
+  readonly #tasks = new Map<string, Promise<Value>>();
+
+  runTask(key: string, task: () => Promise<Value>): Promise<Value> {
+    if (!this.#tasks.has(key)) this.#tasks.set(key, task().finally(() => this.#tasks.delete(key)));
+    return this.#tasks.get(key)!;
+  }
+}
+
+export class ChainReader {
+  readonly #commits = new Map<number, ProvedCommit>();
+  readonly #queries = new SharedTasks<ProvedCommit>();
+  #recent?: { commit: ProvedCommit; readAtMs: number };
+  /** The time up to which the latest epoch is known to be current. */
+  #confirmedAtMs: number;
+  #confirmation?: Promise<void>;
+
+  constructor(readonly network: Network, readonly nodeSet: NodeSet) {
+    this.#confirmedAtMs = network.createdAtMs;
+  }
+
+  /** Returns the first commit of chain, and caches all. It takes missing transitions from source. */
+  async verifyChain(source: ApiNode, chain: CommitChain | undefined, thresholdPercent: number, signal?: AbortSignal): Promise<ProvedCommit> {
+    requireCondition(chain, "the response has no commit chain");
+    if (Date.now() - this.#confirmedAtMs > this.network.trustPeriodMs) await (this.#confirmation ??= this.#confirmLatestEpoch());
+    const commits = await verifyCommitChain(this.network, chain, thresholdPercent).catch(async (error: unknown) => {
+      // A node raises the threshold of a transition during the epoch's first era.
+      const weakIndex = this.network.epochs.findIndex((epoch) => epoch.thresholdLimit < thresholdPercent);
+      if (weakIndex < 0 && !(error instanceof UnknownEpochError)) throw error;
+      await this.#fetchTransitions(source, weakIndex < 0 ? this.network.epochs.length : weakIndex, signal);
+      return verifyCommitChain(this.network, chain, thresholdPercent);
+    });
+    if (this.#commits.size > MAX_CACHED_COMMIT_COUNT) this.#commits.clear();
+    for (const commit of commits) this.#commits.set(commit.height, commit);
+    if (thresholdPercent >= DEFAULT_THRESHOLD_PERCENT) this.#confirmedAtMs = Math.max(this.#confirmedAtMs, Math.min(commits[0].timeMs, Date.now()));
+    return commits[0];
+  }
+
+  async #fetchTransitions(source: ApiNode, firstEpoch: number, signal?: AbortSignal): Promise<void> {
+    const { transitions, latestEpoch } = await source.service.listTransitions({ firstEpoch }, { signal });
+    await addTransitions(this.network, firstEpoch, transitions);
+    const nextEpoch = firstEpoch + transitions.length;
+    if (transitions.length > 0 && nextEpoch <= latestEpoch) await this.#fetchTransitions(source, nextEpoch, signal);
+  }
+
+  /** Retired validators could continue their epoch on a branch. One honest, current node disproves it, and all verification then ends. */
+  async #confirmLatestEpoch(): Promise<void> {
+    const firstEpoch = this.network.epochs.length;
+    let fork: ForkError | undefined;
+    await this.nodeSet.queryNodes((node, signal) => this.#fetchTransitions(node, firstEpoch, signal).catch((error: unknown) => {
+      if (error instanceof ForkError) fork = error;
+      throw error;
+    }), { initialCount: CONFIRMATION_COUNT }).finally(() => {
+      if (fork) throw fork; // The failed confirmation stays.
+      this.#confirmation = undefined;
+    });
+    this.#confirmedAtMs = Date.now();
+  }
+
+  /** Returns the commit at height, which claimant has reported as final. */
+  async proveCommit(height: number, thresholdPercent: number, claimant: ApiNode): Promise<ProvedCommit> {
+    const cached = this.#commits.get(height);
+    if (cached && cached.thresholdPercent >= thresholdPercent) return cached;
+    return this.#queries.runTask(`${height} ${thresholdPercent}`, async () => {
+      const request = { height: BigInt(height), thresholdPercent, acceptSummitProof: true, timeoutMs: PROOF_TIMEOUT_MS };
+      const [commit] = await this.nodeSet.queryNodes(async (node, signal) => {
+        const { commitChain } = await node.service.getCommitChain(request, { signal, timeoutMs: 2 * PROOF_TIMEOUT_MS });
+        const first = await this.verifyChain(node, commitChain, thresholdPercent, signal);
+        requireCondition(first.height === height, `the commit chain starts at height ${first.height}, expected ${height}`);
+        return first;
+      }, { candidates: this.nodeSet.listCandidates([claimant, ...this.nodeSet.nodes]) });
+      return commit;
+    });
+  }
+
+  /** Returns a recent certified commit, and the block time that follows from it. The local clock only corrects for a short stall. */
+  async estimatePresent(): Promise<{ commit: ProvedCommit; presentMs: number }> {
+    if (!this.#recent || performance.now() - this.#recent.readAtMs > 1000 * this.network.windowSeconds * MAX_AGE_FRACTION) await this.#refreshClock();
+    const { commit, readAtMs } = this.#recent!;
+    return { commit, presentMs: Math.max(commit.timeMs + performance.now() - readAtMs, this.#agreesWithClock(commit) ? Date.now() : 0) };
+  }
+
+  #agreesWithClock({ timeMs }: ProvedCommit): boolean {
+    return Math.abs(Date.now() - timeMs) < 1000 * this.network.windowSeconds * TOLERANCE_FRACTION;
+  }
+
+  #refreshClock(): Promise<ProvedCommit> {
+    return this.#queries.runTask("clock", async () => {
+      const commits = await this.nodeSet.queryNodes(async (node, signal) => {
+        const fetchLatest = async () => {
+          const { commitChain } = await node.service.getTransferParameters({ withProof: true }, { signal });
+          return this.verifyChain(node, commitChain, DEFAULT_THRESHOLD_PERCENT, signal);
+        };
+        const first = await fetchLatest();
+        let latest = first;
+        // In a stall, and at first after one, the time is old. A transfer that was signed with it would expire unordered.
+        while (latest.timeMs <= first.timeMs && !this.#agreesWithClock(latest)) {
+          await waitForDuration(RETRY_DELAY_MS, signal);
+          latest = await fetchLatest();
+        }
+        return latest;
+      }, {
+        signal: AbortSignal.timeout(CLOCK_TIMEOUT_MS), initialCount: CONFIRMATION_COUNT,
+        isComplete: (values) => values.length === CONFIRMATION_COUNT || values.some((commit) => this.#agreesWithClock(commit)),
+      });
+      this.#recent = { commit: commits.reduce((latest, commit) => (commit.timeMs > latest.timeMs ? commit : latest)), readAtMs: performance.now() };
+      return this.#recent.commit;
+    });
+  }
+}

@@ -1,0 +1,11 @@
+export { formatAddress, parseAddress } from "./address.js";
+export { Client, type ClientOptions } from "./client.js";
+export type { DepositOptions, DepositPage, Position } from "./deposits.js";
+export { createSigner, parseKeyFile, type Signer } from "./ed25519.js";
+export { VerificationError } from "./encoding.js";
+export { type Network, parseGenesis } from "./network.js";
+export type { Payment, PaymentStore } from "./payment.js";
+export { verifyProofFile } from "./proof/file.js";
+export type { ExpiredResult, FinalResult, Outcome } from "./proof/outcome.js";
+export type { Account, Statement, StatementEntry } from "./proof/statement.js";
+export type { Result, UnknownResult } from "./submitter.js";

@@ -1,0 +1,146 @@
+// The API endpoints of a client, and the failover between them.
+import { type Client as ServiceClient, Code, ConnectError, createClient } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
+
+import { requireCondition, VerificationError } from "./encoding.js";
+import { BulrushService } from "./generated/bulrush/v1/bulrush_pb.js";
+
+/** The number of nodes that must give a response which has no proof. */
+export const CONFIRMATION_COUNT = 3;
+export const RETRY_DELAY_MS = 250;
+const CALL_TIMEOUT_MS = 30_000;
+const HEDGE_DELAY_MS = 500;
+const STRAGGLER_TIMEOUT_MS = 2000;
+const MAX_RESPONSE_BYTES = 32 * 2 ** 20;
+const UNREACHABLE_AVOIDANCE_MS = 5000;
+const INVALID_AVOIDANCE_MS = 300_000;
+
+export interface ApiNode {
+  readonly url: string;
+  readonly service: ServiceClient<typeof BulrushService>;
+  /** Until this value of performance.now(), the node is called last. */
+  avoidedUntilMs: number;
+}
+
+export interface QueryOptions<Value> {
+  readonly signal?: AbortSignal;
+  /** The order of the calls. By default it is that of listCandidates. */
+  readonly candidates?: ApiNode[];
+  /** The number of nodes that are called at once; 1 by default. */
+  readonly initialCount?: number;
+  /** The time before a further node is called. It doubles each time. */
+  readonly hedgeDelayMs?: number;
+  /** The longest wait after the first success. */
+  readonly stragglerTimeoutMs?: number;
+  /** Ends the query. By default, initialCount successes do. */
+  readonly isComplete?: (values: Value[], errors: unknown[]) => boolean;
+}
+
+/** Resolves after durationMs, or rejects with the reason of signal. */
+export function waitForDuration(durationMs: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const abortWait = () => {
+      clearTimeout(timer);
+      reject(signal?.reason as Error);
+    };
+    const timer = setTimeout(() => {
+      signal?.removeEventListener("abort", abortWait);
+      resolve();
+    }, durationMs);
+    signal?.addEventListener("abort", abortWait, { once: true });
+  });
+}
+
+export function shuffleNodes(nodes: ApiNode[]): ApiNode[] {
+  return nodes.map((node) => ({ node, rank: Math.random() })).sort((left, right) => left.rank - right.rank).map(({ node }) => node);
+}
+
+/** A node must not be able to direct the client to another host, or to exhaust its memory. */
+function limitResponses(fetchResponse: typeof fetch): typeof fetch {
+  return async (input, options) => {
+    const response = await fetchResponse(input, { ...options, redirect: "error" });
+    let byteCount = 0;
+    const limiter = new TransformStream<Uint8Array, Uint8Array>({
+      transform(chunk, controller) {
+        requireCondition((byteCount += chunk.length) <= MAX_RESPONSE_BYTES, `the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+        controller.enqueue(chunk);
+      },
+    });
+    return new Response(response.body?.pipeThrough(limiter), response);
+  };
+}
+
+export class NodeSet {
+  /** In a random order, so that different clients prefer different nodes. */
+  readonly nodes: ApiNode[];
+
+  constructor(urls: readonly string[], fetchResponse: typeof fetch = fetch) {
+    requireCondition(urls.length > 0, "nodes is empty, expected at least one URL");
+    this.nodes = shuffleNodes([...new Set(urls.map((url) => url.replace(/\/+$/, "")))].map((url) => {
+      requireCondition(/^https?:\/\/[^/?#@]+(\/[^?#]*)?$/.test(url), `a node URL is ${JSON.stringify(url)}, expected http://HOST:PORT or https://HOST:PORT`);
+      const transport = createConnectTransport({ baseUrl: url, useBinaryFormat: true, defaultTimeoutMs: CALL_TIMEOUT_MS, fetch: limitResponses(fetchResponse) });
+      return { url, service: createClient(BulrushService, transport), avoidedUntilMs: 0 };
+    }));
+  }
+
+  /** Returns nodes with the avoided ones last. */
+  listCandidates(nodes: ApiNode[] = this.nodes): ApiNode[] {
+    const nowMs = performance.now();
+    return [...new Set(nodes)].sort((left, right) => Math.max(left.avoidedUntilMs, nowMs) - Math.max(right.avoidedUntilMs, nowMs));
+  }
+
+  /** Avoids node, unless error says only that it lacks some data. */
+  recordFailure(node: ApiNode, error: unknown): void {
+    if (error instanceof ConnectError && [Code.NotFound, Code.OutOfRange, Code.Canceled].includes(error.code)) return;
+    const avoidanceMs = error instanceof VerificationError ? INVALID_AVOIDANCE_MS : UNREACHABLE_AVOIDANCE_MS;
+    node.avoidedUntilMs = Math.max(node.avoidedUntilMs, performance.now() + avoidanceMs);
+  }
+
+  /**
+   * Returns the successful results of call, or throws an AggregateError if there is none. It calls a further node after each
+   * failure and each hedge delay, and every node at most once.
+   */
+  async queryNodes<Value>(call: (node: ApiNode, signal: AbortSignal) => Promise<Value>, options: QueryOptions<Value> = {}): Promise<[Value, ...Value[]]> {
+    const { signal, initialCount = 1, hedgeDelayMs = HEDGE_DELAY_MS, stragglerTimeoutMs = STRAGGLER_TIMEOUT_MS } = options;
+    const { isComplete = (values) => values.length >= initialCount } = options;
+    signal?.throwIfAborted();
+    const remaining = [...(options.candidates ?? this.listCandidates())];
+    const [values, errors, descriptions] = [[] as Value[], [] as unknown[], [] as string[]];
+    const query = new AbortController();
+    const endQuery = () => query.abort();
+    const startTimer = (delayMs: number, action: () => void) => void waitForDuration(delayMs, query.signal).then(action, () => undefined);
+    let openCount = 0;
+    const callNextNode = async (): Promise<void> => {
+      const node = remaining.shift();
+      if (!node || query.signal.aborted) return;
+      openCount++;
+      try {
+        const value = await call(node, query.signal);
+        if (!query.signal.aborted && values.push(value) === 1) startTimer(stragglerTimeoutMs, endQuery);
+      } catch (error) {
+        if (query.signal.aborted) return;
+        this.recordFailure(node, error);
+        errors.push(error);
+        descriptions.push(`${node.url}: ${JSON.stringify(String(error))}`);
+        void callNextNode();
+      }
+      openCount--;
+      if (isComplete(values, errors) || openCount === 0) endQuery();
+    };
+    const scheduleHedge = (delayMs: number) => startTimer(delayMs, () => {
+      void callNextNode();
+      scheduleHedge(2 * delayMs);
+    });
+    signal?.addEventListener("abort", endQuery, { once: true });
+    await new Promise((resolve) => {
+      query.signal.addEventListener("abort", resolve, { once: true });
+      for (let index = 0; index < initialCount; index++) void callNextNode();
+      scheduleHedge(hedgeDelayMs);
+    });
+    signal?.removeEventListener("abort", endQuery);
+    signal?.throwIfAborted();
+    if (values.length === 0) throw new AggregateError(errors, `no node gave a valid response: ${descriptions.join("; ")}`);
+    return values as [Value, ...Value[]];
+  }
+}

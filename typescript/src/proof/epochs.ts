@@ -1,0 +1,109 @@
+// Transitions between validator sets, and the choice of the set that may sign a commit.
+import { computeHash, decodeBytes, Domain, equalBytes, HASH_BYTES, type Reader, requireCondition, VerificationError } from "../encoding.js";
+import type { Epoch, Network } from "../network.js";
+import {
+  type Commit, computeEraId, computeQuorumThreshold, MAX_VALIDATOR_COUNT, readCertificate, readCommit, type SignedCommit, sumWeight,
+} from "./certificate.js";
+import { readSummitProof } from "./summit.js";
+
+const MAX_PARAMETER_COUNT = 64;
+
+/** Reports a commit that cannot be checked before the network has further transitions. */
+export class UnknownEpochError extends VerificationError {
+  constructor(epochIndex: number) {
+    super(`the transition to epoch ${epochIndex} is missing`);
+  }
+}
+
+/** Reports two certified branches, of which one may be that of retired keys. */
+export class ForkError extends VerificationError {}
+
+/** Consecutive commits that end just below the one in the certificate or the summit proof. One of those two is empty. */
+export interface CommitChain {
+  readonly commits: Uint8Array[];
+  readonly certificate: Uint8Array;
+  readonly summitProof: Uint8Array;
+}
+
+export interface ProvedCommit extends Commit {
+  readonly thresholdPercent: number;
+}
+
+function readStep(reader: Reader, previous: Epoch) {
+  const start = { firstEra: reader.readUnsigned(8), firstHeight: reader.readUnsigned(8), startTimeMs: reader.readUnsigned(8), isHalted: reader.readBool() };
+  const [fee = previous.fee, minimumBalance = previous.minimumBalance] = reader.readList(MAX_PARAMETER_COUNT, () => reader.readVarint(Infinity));
+  const validators = reader.readList(MAX_VALIDATOR_COUNT, (index) => ({
+    key: reader.readBool() ? reader.readHash() : previous.validators[index]?.key ?? new Uint8Array(HASH_BYTES), weight: reader.readVarint(),
+  }));
+  reader.readPrefixed(); // The changes, whose result the other fields state.
+  return { ...start, fee, minimumBalance, validators };
+}
+
+async function deriveEpoch({ chainId }: Network, previous: Epoch, previousIndex: number, transition: Uint8Array): Promise<Epoch> {
+  const [step, lastBytes, firstBytes] = decodeBytes("transition", transition, (reader) => [reader.readPrefixed(), reader.readPrefixed(), reader.readPrefixed()] as const);
+  const hash = computeHash(Domain.epoch, chainId, previous.hash, step);
+  const decodeCertificate = (bytes: Uint8Array) => decodeBytes("certificate", bytes, (reader) => readCertificate(chainId, reader));
+  const last = decodeCertificate(lastBytes);
+  const { commit } = last;
+  let threshold = await last.verifySigners(previous.validators);
+  const namesStep = !previous.isHalted && commit.epochIndex === previousIndex && commit.nextEpochHash && equalBytes(commit.nextEpochHash, hash);
+  requireCondition(namesStep, `the commit at height ${commit.height} does not lead to epoch ${previousIndex + 1}`);
+  const next = decodeBytes("step", step, (reader) => readStep(reader, previous));
+  const isLast = last.era >= previous.firstEra && last.era + 1 === next.firstEra && commit.height >= previous.firstHeight
+    && commit.height + 1 === next.firstHeight && commit.timeMs === next.startTimeMs;
+  requireCondition(isLast, `the certificate for height ${commit.height} is not that of the last block of epoch ${previousIndex}`);
+  if (firstBytes.length > 0) {
+    const first = decodeCertificate(firstBytes);
+    await first.verifySigners(next.validators);
+    const isFirstEra = first.era === next.firstEra && equalBytes(first.eraId, computeEraId(chainId, next.firstEra, commit.blockId, commit.hash));
+    requireCondition(isFirstEra, "the second certificate is not from the first era");
+    const signingKeys = new Set(first.creators.map((creator) => next.validators[creator]!.key.join()));
+    const overlap = sumWeight(previous.validators.filter(({ key }) => signingKeys.has(key.join())));
+    threshold = Math.max(threshold, computeQuorumThreshold(overlap, sumWeight(previous.validators)));
+  }
+  return { ...next, hash, transition, thresholdLimit: Math.min(previous.thresholdLimit, threshold) };
+}
+
+/** Verifies the transitions to the epochs from firstIndex on, and adds them to network. Of two to one epoch, it keeps that with the higher threshold. */
+export async function addTransitions(network: Network, firstIndex: number, transitions: Uint8Array[]): Promise<void> {
+  for (const [offset, transition] of transitions.entries()) {
+    const index = firstIndex + offset;
+    const epoch = await deriveEpoch(network, network.epochs[index - 1]!, index - 1, transition);
+    const known = network.epochs[index];
+    if (known && !equalBytes(known.hash, epoch.hash)) throw new ForkError(`the validators of epoch ${index - 1} have certified two successors`);
+    if (epoch.thresholdLimit > (known?.thresholdLimit ?? 0)) network.epochs[index] = epoch;
+  }
+}
+
+function getEpoch(network: Network, { epochIndex }: Commit): Epoch {
+  const epoch = network.epochs[epochIndex];
+  if (!epoch) throw new UnknownEpochError(epochIndex);
+  return epoch;
+}
+
+/** Returns the epoch whose validators may sign commit in era. */
+function findSigners(network: Network, { commit, era }: SignedCommit): Epoch {
+  const [epoch, next] = [getEpoch(network, commit), network.epochs[commit.epochIndex + 1]];
+  const isInEpoch = !epoch.isHalted && era >= epoch.firstEra && commit.height >= epoch.firstHeight && (!next || (era < next.firstEra && commit.height < next.firstHeight));
+  // The proof of an epoch's last block can precede the transition that it announces.
+  const hasExpectedHash = !next || !commit.nextEpochHash || equalBytes(commit.nextEpochHash, commit.height + 1 === next.firstHeight ? next.hash : epoch.hash);
+  requireCondition(isInEpoch && hasExpectedHash, `the signers of the commit at height ${commit.height} are retired or on another branch`);
+  return epoch;
+}
+
+/** Returns the commits of chain in ascending order, if they are final at minThresholdPercent. */
+export async function verifyCommitChain(network: Network, chain: CommitChain, minThresholdPercent: number): Promise<[ProvedCommit, ...ProvedCommit[]]> {
+  requireCondition(chain.certificate.length === 0 || chain.summitProof.length === 0, "the proof has both a certificate and a summit proof");
+  const signed = chain.summitProof.length === 0
+    ? decodeBytes("certificate", chain.certificate, (reader) => readCertificate(network.chainId, reader))
+    : decodeBytes("summit proof", chain.summitProof, (reader) => readSummitProof(network.chainId, reader, (commit) => getEpoch(network, commit).validators.length));
+  const commits = [...chain.commits.map((bytes) => decodeBytes("commit", bytes, readCommit)), signed.commit];
+  for (const [index, commit] of commits.slice(1).entries()) {
+    const previous = commits[index]!;
+    requireCondition(previous.height + 1 === commit.height && equalBytes(previous.hash, commit.previousHash), `the commit at height ${commit.height} does not follow the one before it`);
+  }
+  const epoch = findSigners(network, signed);
+  const thresholdPercent = Math.min(await signed.verifySigners(epoch.validators), epoch.thresholdLimit);
+  requireCondition(thresholdPercent >= minThresholdPercent, `the proof reaches ${thresholdPercent}%, expected at least ${minThresholdPercent}%`);
+  return commits.map((commit) => ({ ...commit, thresholdPercent })) as [ProvedCommit, ...ProvedCommit[]];
+}

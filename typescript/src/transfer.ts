@@ -1,0 +1,111 @@
+import { formatAddress } from "./address.js";
+import { isValidSignature, SIGNATURE_BYTES, type Signer } from "./ed25519.js";
+import {
+  bytesToHex, computeHash, concatBytes, Domain, encodeUnsigned, parseHash, parseHex, parseInteger, parseObject, parseString, requireCondition, utf8ToBytes,
+} from "./encoding.js";
+import type { Network } from "./network.js";
+
+export const MAX_REFERENCE_BYTES = 32;
+const COMMON_FIELDS = ["sender", "recipient", "amount"] as const;
+const CURRENT_FIELDS = [...COMMON_FIELDS, "payment_id", "expires_at", "max_fee", "reference"] as const;
+
+/** The fields that the id of a transfer covers. */
+export interface Transfer {
+  readonly sender: Uint8Array;
+  readonly recipient: Uint8Array;
+  readonly amount: number;
+  readonly paymentId: bigint;
+  /** The first Unix second in which no block can order the transfer. */
+  readonly expiresAt: number;
+  readonly maxFee: number;
+  readonly reference: string;
+  /** Set only before rules version 2, where the four fields above are zero. */
+  readonly nonce?: number;
+}
+
+export interface SignedTransfer extends Transfer {
+  readonly signature: Uint8Array;
+}
+
+/** A transfer as the package reports it, with its id in hex and its addresses in Bech32m. */
+export interface TransferSummary {
+  readonly id: string;
+  readonly sender: string;
+  readonly recipient: string;
+  readonly amount: number;
+  /** The sender's text. It can hold control characters, so escape it for a terminal, a page or a spreadsheet. */
+  readonly reference: string;
+}
+
+export function encodeReference(reference: string): Uint8Array {
+  const bytes = utf8ToBytes(reference);
+  requireCondition(!/\p{Surrogate}/u.test(reference), "the reference has an unpaired surrogate, which UTF-8 cannot encode");
+  requireCondition(bytes.length <= MAX_REFERENCE_BYTES, `the reference has ${bytes.length} bytes in UTF-8, expected at most ${MAX_REFERENCE_BYTES}`);
+  return concatBytes(Uint8Array.of(bytes.length), bytes, new Uint8Array(MAX_REFERENCE_BYTES - bytes.length));
+}
+
+function encodeFields({ sender, recipient, amount, paymentId, expiresAt, maxFee, reference }: Transfer): Uint8Array {
+  return concatBytes(sender, recipient, ...[amount, paymentId, expiresAt, maxFee].map((value) => encodeUnsigned(8, value)), encodeReference(reference));
+}
+
+/** Returns the binary form that SubmitBatch takes. */
+export function encodeTransfer(signed: SignedTransfer): Uint8Array {
+  return concatBytes(encodeFields(signed), signed.signature);
+}
+
+export function computeTransferId(chainId: Uint8Array, transfer: Transfer): Uint8Array {
+  const { sender, recipient, amount, nonce } = transfer;
+  if (nonce === undefined) return computeHash(Domain.transferId, chainId, encodeFields(transfer));
+  return computeHash(Domain.nonceTransferId, chainId, sender, recipient, encodeUnsigned(8, amount), encodeUnsigned(8, nonce));
+}
+
+function buildSigningMessage(chainId: Uint8Array, transfer: Transfer): Uint8Array {
+  return concatBytes(Uint8Array.of(Domain.transferSignature), computeTransferId(chainId, transfer));
+}
+
+export async function signTransfer(chainId: Uint8Array, transfer: Transfer, signer: Signer): Promise<SignedTransfer> {
+  return { ...transfer, signature: await signer.sign(buildSigningMessage(chainId, transfer)) };
+}
+
+/** A changed field or chain gives another id, which nobody has signed. Its expiry would say nothing about the payment. */
+export async function verifyTransferSignature(chainId: Uint8Array, signed: SignedTransfer): Promise<void> {
+  const isValid = await isValidSignature(signed.sender, buildSigningMessage(chainId, signed), signed.signature);
+  requireCondition(isValid, "the sender has not signed the transfer for this chain");
+}
+
+/** Returns a transfer from before rules version 2. */
+export function buildNonceTransfer(fields: Pick<Transfer, "sender" | "recipient" | "amount">, nonce: number): Transfer {
+  return { ...fields, nonce, paymentId: 0n, expiresAt: 0, maxFee: 0, reference: "" };
+}
+
+/** Parses the transfer of a proof file. */
+export function parseTransfer(value: unknown): Transfer {
+  const fields = parseObject("transfer", value, [...CURRENT_FIELDS, "nonce"]);
+  const common = { sender: parseHash("sender", fields.sender), recipient: parseHash("recipient", fields.recipient), amount: parseInteger("amount", fields.amount) };
+  if ("nonce" in fields) return buildNonceTransfer(common, parseInteger("nonce", parseObject("transfer", value, [...COMMON_FIELDS, "nonce"]).nonce));
+  const paymentId = parseString("payment_id", fields.payment_id);
+  requireCondition(/^(0|[1-9]\d{0,19})$/.test(paymentId), "payment_id is not a decimal string");
+  return {
+    ...common, paymentId: BigInt(paymentId), expiresAt: parseInteger("expires_at", fields.expires_at),
+    maxFee: parseInteger("max_fee", fields.max_fee), reference: parseString("reference", fields.reference),
+  };
+}
+
+/** Parses the transfer of a payment file. */
+export function parseSignedTransfer(value: unknown): SignedTransfer {
+  const { signature, ...fields } = parseObject("transfer", value, [...CURRENT_FIELDS, "signature"]);
+  return { ...parseTransfer(fields), signature: parseHex("signature", signature, SIGNATURE_BYTES) };
+}
+
+/** The inverse of parseTransfer. */
+export function formatTransfer({ sender, recipient, amount, paymentId, expiresAt, maxFee, reference, nonce }: Transfer): object {
+  const common = { sender: bytesToHex(sender), recipient: bytesToHex(recipient), amount };
+  return nonce === undefined ? { ...common, payment_id: String(paymentId), expires_at: expiresAt, max_fee: maxFee, reference } : { ...common, nonce };
+}
+
+export function summarizeTransfer(network: Network, transfer: Transfer): TransferSummary {
+  return {
+    id: bytesToHex(computeTransferId(network.chainId, transfer)), amount: transfer.amount, reference: transfer.reference,
+    sender: formatAddress(network, transfer.sender), recipient: formatAddress(network, transfer.recipient),
+  };
+}

@@ -1,0 +1,199 @@
+// Pays, streams deposits and verifies on a devnet, in Node.js and in Chromium, while nodes lie and are killed.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { cpSync, existsSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { build } from "esbuild";
+import { chromium } from "playwright-core";
+
+import { DirectoryStore } from "../src/directory-store.js";
+import { concatBytes, encodeUnsigned } from "../src/encoding.js";
+import { ReadDepositsResponseSchema, SubmitStreamResponseSchema, type TaggedResultSchema } from "../src/generated/bulrush/v1/bulrush_pb.js";
+import { Client, createSigner, formatAddress, type Network, parseGenesis, parseKeyFile, type PaymentStore, type Signer, verifyProofFile } from "../src/index.js";
+import { Devnet, waitUntil } from "./devnet.js";
+import type { PageInput, payAndVerify } from "./page.js";
+
+const devnet = new Devnet();
+let network: Network;
+let payer: Signer;
+let client: Client;
+
+class MemoryStore implements PaymentStore {
+  readonly records: string[] = [];
+
+  loadRecord() {
+    return Promise.resolve(this.records.at(-1));
+  }
+
+  compareAndSwap(expected: string | undefined, next: string) {
+    if (this.records.at(-1) === expected) this.records.push(next);
+    return Promise.resolve(this.records.at(-1)!);
+  }
+}
+
+async function createAccount(): Promise<{ signer: Signer; address: string }> {
+  const signer = await createSigner(crypto.getRandomValues(new Uint8Array(32)));
+  return { signer, address: formatAddress(network, signer.publicKey) };
+}
+
+/** Returns a client whose calls of one method get the body that change returns, unless that is undefined. */
+function createDeceivedClient(method: string, change: (body: Uint8Array, url: string) => Uint8Array | undefined) {
+  const deceived = {
+    changedCount: 0,
+    client: new Client({ network, nodes: devnet.nodeUrls, fetch: async (url, options) => {
+      const response = await fetch(url, options);
+      if (!(url as string).endsWith(method) || !response.ok) return response;
+      const body = new Uint8Array(await response.arrayBuffer());
+      const changed = change(body, url as string);
+      if (changed) deceived.changedCount++;
+      return new Response(Uint8Array.from(changed ?? body), { headers: { "Content-Type": response.headers.get("Content-Type")! } });
+    } }),
+  };
+  return deceived;
+}
+
+function encodeBatchResponse(result: MessageInitShape<typeof TaggedResultSchema>): Uint8Array {
+  const message = toBinary(SubmitStreamResponseSchema, create(SubmitStreamResponseSchema, { results: [result] }));
+  return concatBytes(encodeUnsigned(5, message.length), message);
+}
+
+before(async () => {
+  await Promise.all([devnet.startNodes(), devnet.installPackage()]);
+  network = parseGenesis(readFileSync(devnet.manifest.genesis_file, "utf8"));
+  payer = await parseKeyFile(readFileSync(devnet.manifest.accounts[0]!.key_file, "utf8"));
+  client = new Client({ network, nodes: devnet.nodeUrls });
+});
+
+after(() => devnet.stopProcesses());
+
+test("six processes with one key make two equal payments, whose records and receipts the executable reads", async () => {
+  const [{ address }, { genesis_file, accounts }] = [await createAccount(), devnet.manifest];
+  const outputs = await Promise.all(["a", "b", "a", "b", "a", "b"].map((name) => (
+    devnet.runProgram(process.execPath, "pay.js", genesis_file, accounts[0]!.key_file, name, address, "1234", "invoice é", ...devnet.nodeUrls))));
+  const ids = outputs.map((output) => (JSON.parse(output) as { id: string }).id);
+  assert.equal(new Set(ids).size, 2);
+  assert.equal((await client.getAccount(address)).balance, 2 * 1234);
+  assert.equal((await devnet.runCommand("resolve", "a/0.json", "--node", devnet.nodeUrls[0]!)).id, ids[0]);
+  writeFileSync(join(devnet.directory, "receipt.json"), await client.fetchProofFile(ids[0]!));
+  assert.equal((await devnet.runCommand("verify", "receipt.json")).reference, "invoice é");
+});
+
+test("no false result ends a payment or permits a second transfer", async () => {
+  for (const result of [
+    { status: "expired" }, { status: "refused", reason: "invalid_signature" }, { status: "final", outcome: 2, height: 1n }, { status: "final", outcome: 1, height: 2n ** 60n },
+  ]) {
+    const [{ address }, store] = [await createAccount(), new MemoryStore()];
+    const deceived = createDeceivedClient("SubmitBatch", () => (deceived.changedCount % 3 < 2 ? encodeBatchResponse(result) : undefined));
+    for (let runCount = 0; runCount < 2; runCount++, deceived.changedCount++) {
+      assert.equal((await deceived.client.sendPayment(payer, store, { recipient: address, amount: 1000, expiresInSeconds: 20 })).status, "final");
+    }
+    assert.deepEqual([deceived.changedCount, store.records.length, (await client.getAccount(address)).balance], [6, 1, 1000]);
+  }
+});
+
+test("a false expiry of an ordered transfer that is sealed ends as unknown", async () => {
+  const [{ address }, store] = [await createAccount(), new MemoryStore()];
+  const payment = { recipient: address, amount: 1000, expiresInSeconds: 1 };
+  await waitUntil(async () => (await client.sendPayment(payer, store, payment)).status === "final");
+  const [recordCount, sealedMs] = [store.records.length, Date.now() + 2000];
+  await waitUntil(async () => (await client.getAccount(address)).timeMs > sealedMs);
+  const deceived = createDeceivedClient("SubmitBatch", () => encodeBatchResponse({ status: "expired" }));
+  const result = await deceived.client.sendPayment(payer, store, payment, 300);
+  assert.match(result.status === "unknown" ? result.reason : result.status, /expiry without a proof/);
+  assert.equal(store.records.length, recordCount);
+});
+
+test("concurrent runs after a proved expiry share one successor", async () => {
+  const [sender, recipient, directory] = [await createAccount(), await createAccount(), join(devnet.directory, "expired")];
+  const sendPayment = (expiresInSeconds?: number) => client.sendPayment(sender.signer, new DirectoryStore(directory), { recipient: recipient.address, amount: 1000, expiresInSeconds });
+  assert.equal((await sendPayment(1)).status, "expired");
+  assert.equal((await client.getAccount(sender.address)).exists, false);
+  await client.sendPayment(payer, new MemoryStore(), { recipient: sender.address, amount: 9000 });
+  const results = await Promise.all([sendPayment(), sendPayment(), sendPayment()]);
+  assert.equal(new Set(results.map(({ status, id }) => `${status} ${id}`)).size, 1);
+  assert.deepEqual(readdirSync(directory).sort(), ["0.json", "1.json"]);
+  const { balance, spendableBalance } = await client.getAccount(sender.address);
+  assert.deepEqual([balance, spendableBalance], [9000 - 1001, 9000 - 1001 - network.epochs[0].minimumBalance]);
+});
+
+test("two nodes cannot hide or forge a deposit, and a reference arrives unchanged", async () => {
+  const [{ address }, reference] = [await createAccount(), "\ufeff\0\"😀"];
+  const paid = await client.sendPayment(payer, new MemoryStore(), { recipient: address, amount: 1000, reference });
+  const deceived = createDeceivedClient("ReadDeposits", (body, url) => {
+    const [page, nodeIndex] = [fromBinary(ReadDepositsResponseSchema, body), devnet.nodeUrls.findIndex((nodeUrl) => url.startsWith(`${nodeUrl}/`))];
+    if (nodeIndex > 2 || page.entries.length === 0) return undefined;
+    if (nodeIndex < 2) page.entries = [];
+    else page.entries[0]!.entry!.transfer!.amount++;
+    return toBinary(ReadDepositsResponseSchema, page);
+  });
+  for (let runCount = 0; runCount < 10; runCount++) {
+    for await (const { deposits } of deceived.client.streamDeposits({ addresses: [address], from: paid.status === "final" ? paid : undefined })) {
+      assert.deepEqual(deposits.map((deposit) => [deposit.id, deposit.amount, deposit.reference]), [[paid.id, 1000, reference]]);
+      break;
+    }
+  }
+  assert.ok(deceived.changedCount >= 10);
+});
+
+test("the deposit service credits each payment once while it and validators are killed, as the statement confirms", async () => {
+  const addresses = [(await createAccount()).address, (await createAccount()).address];
+  const [statePath, expected] = [join(devnet.directory, "credits.json"), new Map<string, number>()];
+  const readCredits = () => new Map(existsSync(statePath) ? (JSON.parse(readFileSync(statePath, "utf8")) as { credits: [string, number][] }).credits : []);
+  for (const validatorIndex of [1, 2]) {
+    const service = devnet.startProcess(process.execPath, ["deposit-service.js", devnet.manifest.genesis_file, statePath, addresses.join(), ...devnet.nodeUrls]);
+    const payments = Promise.all(Array.from({ length: 400 }, async (_, index) => {
+      const payment = { recipient: addresses[index % 2]!, amount: 1000 + index, reference: `customer ${index % 7}` };
+      expected.set(payment.reference, (expected.get(payment.reference) ?? 0) + payment.amount);
+      await new Promise((resolve) => setTimeout(resolve, 2 * index));
+      assert.equal((await client.sendPayment(payer, new MemoryStore(), payment)).status, "final");
+    }));
+    const earlierCredits = String([...readCredits()]);
+    await devnet.runWithoutValidator(validatorIndex, async () => {
+      await waitUntil(() => String([...readCredits()]) !== earlierCredits);
+      assert.ok(service.kill("SIGKILL"));
+      await payments;
+    });
+  }
+  devnet.startProcess(process.execPath, ["deposit-service.js", devnet.manifest.genesis_file, statePath, addresses.join(), ...devnet.nodeUrls]);
+  const sumValues = (credits: Map<string, number>) => [...credits.values()].reduce((sum, amount) => sum + amount, 0);
+  await waitUntil(() => sumValues(readCredits()) >= sumValues(expected));
+  assert.deepEqual(readCredits(), expected);
+
+  await devnet.runCommand("statement", addresses[0]!, "--node", devnet.manifest.archive.api_url, "--out", "statement.json");
+  const file = JSON.parse(readFileSync(join(devnet.directory, "statement.json"), "utf8")) as { entries: unknown[] };
+  const statement = await verifyProofFile(network, JSON.stringify(file));
+  assert.ok(statement.status === "balance");
+  assert.deepEqual([statement.opening?.balance, statement.entries.length, statement.closing.balance], [0, 400, 2 * 200 * 1199]);
+  await assert.rejects(verifyProofFile(network, JSON.stringify({ ...file, entries: file.entries.slice(1) })), /399 entries, expected 400/);
+});
+
+test("a page of another origin pays once and verifies, directly and through nginx, as does the executable", async (context) => {
+  const [proxyUrl, { address: recipient }] = [await devnet.startProxy(), await createAccount()];
+  cpSync(new URL("page.js", import.meta.url), join(devnet.directory, "page.js"));
+  const { outputFiles } = await build({ entryPoints: [join(devnet.directory, "page.js")], bundle: true, write: false, platform: "browser" });
+  const server = createServer((_, response) => response.end("<!doctype html><title>shop</title>")).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const browser = await chromium.launch({ executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(), args: ["--disable-quic"] });
+  context.after(() => Promise.all([browser.close(), once(server.close(), "close")]));
+  const page = await browser.newPage();
+  const keyPath = devnet.manifest.accounts[1]!.key_file;
+  const runPage = async (nodes: string[]) => {
+    await page.goto(`http://localhost:${(server.address() as AddressInfo).port}/`);
+    await page.addScriptTag({ content: outputFiles[0]!.text });
+    const input: PageInput = { genesis: readFileSync(devnet.manifest.genesis_file, "utf8"), keyFile: readFileSync(keyPath, "utf8"), nodes, recipient };
+    return page.evaluate((input) => (globalThis as unknown as { payAndVerify: typeof payAndVerify }).payAndVerify(input), input);
+  };
+  const outputs = [await runPage([proxyUrl]), await devnet.runWithoutValidator(3, () => runPage(devnet.nodeUrls))];
+  for (const { result, verified, deposits, account } of outputs) {
+    const ids = [result, verified, ...deposits].map((value) => ("id" in value ? value.id : undefined));
+    assert.deepEqual([ids, result.outcome, result.reference, account.balance], [Array(3).fill(outputs[0]!.result.id), "applied", "<b>é", 5000]);
+  }
+  writeFileSync(join(devnet.directory, "payroll.csv"), `address,amount\n${`${recipient},1000\n`.repeat(500)}`);
+  assert.equal((await devnet.runCommand("pay", "--node", proxyUrl, "--key", keyPath, "--csv", "payroll.csv", "--out", "results.csv")).applied, 500);
+});
