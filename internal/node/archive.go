@@ -84,11 +84,11 @@ func (n *node) fillGapsFrom(ctx context.Context, sourceURL string) {
 		}
 		return catchup.RecordPage{Records: response.Msg.GetRecords(), Certificate: response.Msg.GetCertificate()}, nil
 	}
-	for _, gap := range n.store.ListGaps() {
+	for _, gap := range n.store.ListArchiveGaps() {
 		storedCount, err := catchup.FillGap(config, gap, readPage)
 		switch {
 		case storedCount != 0:
-			logger.Info("fetched blocks from another archive", "count", storedCount, "gaps", n.store.ListGaps().String())
+			logger.Info("fetched blocks from another archive", "count", storedCount, "gaps", n.store.ListMissingHeights().String())
 		case err != nil && ctx.Err() == nil && !errors.Is(err, blockstore.ErrNoGap):
 			logger.Warn("cannot fetch blocks from another archive", "error", err)
 		}

@@ -18,7 +18,7 @@ const maxLoopSilence = 30 * time.Second
 
 // newHealthRoutes serves /healthz, which fails only if a restart could help, /readyz, which succeeds
 // while the node is current and can finalize a transfer, /readyz/voting, which also requires that it signs,
-// and /readyz/archive, which also requires that it serves every block.
+// and /readyz/archive, which also requires that it serves every block of its range.
 func (n *node) newHealthRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
 	for path, checkHealth := range map[string]func(context.Context) (bool, string){
@@ -58,8 +58,8 @@ func (n *node) checkArchive(ctx context.Context) (isComplete bool, text string) 
 	if !n.store.IsArchive() {
 		return false, "the node is no archive: storage.archive is false"
 	}
-	if missingCount := n.store.ListGaps().CountHeights(); missingCount != 0 {
-		return false, fmt.Sprintf("the archive lacks %d blocks, all below height %d", missingCount, n.store.GetEarliestHeight())
+	if missing := n.store.ListMissingHeights(); len(missing) != 0 {
+		return false, fmt.Sprintf("the archive lacks %d blocks, at heights %s", missing.CountHeights(), missing)
 	}
 	return n.checkReadiness(ctx)
 }

@@ -186,11 +186,7 @@ func (n *node) collectAPI(w *metricWriter) {
 func (n *node) collectStorage(w *metricWriter) {
 	stats := n.ledger.GetStats()
 	writeMetric(w, "earliest_height", "Lowest height from which the node holds every block.", n.store.GetEarliestHeight())
-	var missingCount chain.Height
-	if n.store.IsArchive() {
-		missingCount = n.store.ListGaps().CountHeights()
-	}
-	writeMetric(w, "archive_missing_blocks", "Blocks in the gaps of an archive; 0 on other nodes.", missingCount)
+	writeMetric(w, "archive_missing_blocks", "Blocks in the gaps of an archive; 0 on other nodes.", n.store.ListMissingHeights().CountHeights())
 	writeMetric(w, "block_file_repairs_total", "Block files that were found damaged or missing.", n.store.GetRepairCount())
 	writeMetric(w, "executed_height", "Highest block that the node has executed.", n.store.GetLastCommit().Height)
 	writeMetric(w, "disk_cap_bytes", "Configured limit on the data directory.", n.home.Config.Storage.DiskCap)

@@ -262,6 +262,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	})
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
 	storeConfig := blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, UnopenedIndexBytes: n.payments.MeasureIndexFiles(), Logger: n.logger, CheckCanceled: ctx.Err}
+	storeConfig.ArchiveHeights = settings.Storage.GetArchiveHeights()
 	// The store prunes before the indexes and the log are open.
 	n.peakLogBytes = storage.MeasureDirectory(storage.OSFS{}, n.home.GetPath(home.SigningDirectory))
 	if n.store, err = state.openStore(cancelableReplay{wrappedApplication, ctx.Err}, storeConfig); err != nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/cli/devnet"
 	"github.com/bulrush-network/bulrush/internal/node/home"
@@ -109,10 +110,12 @@ func TestOnlyACompleteArchiveIsReadyAsOne(t *testing.T) {
 	nodes[0].waitForMetricsPage(t, "/readyz/archive", http.StatusOK, "voting")
 	nodes[1].waitForMetricsPage(t, "/readyz/archive", http.StatusServiceUnavailable, "no archive")
 
-	archive := blockstoretest.Node{Chain: blockstoretest.NewChain(t, 1, 5, 1), FS: memfs.New(1), Archive: true}
-	testutil.RequireNoError(t, archive.Open())
-	testutil.RequireNoError(t, archive.Store.ContinueFrom(archive.Chain.Records[5].Commit))
-	if isReady, text := (&node{store: archive.Store}).checkArchive(t.Context()); isReady || !strings.Contains(text, "lacks 5 blocks") {
-		t.Errorf("isReady is %t with %q, expected that the archive lacks 5 blocks", isReady, text)
+	for heights, expected := range map[chain.HeightRange]string{{}: "lacks 5 blocks, at heights 1 to 5", {First: 2, Last: 3}: "lacks 2 blocks, at heights 2 to 3"} {
+		archive := blockstoretest.Node{Chain: blockstoretest.NewChain(t, 1, 5, 1), FS: memfs.New(1), Archive: true, ArchiveHeights: heights}
+		testutil.RequireNoError(t, archive.Open())
+		testutil.RequireNoError(t, archive.Store.ContinueFrom(archive.Chain.Records[5].Commit))
+		if isReady, text := (&node{store: archive.Store}).checkArchive(t.Context()); isReady || !strings.Contains(text, expected) {
+			t.Errorf("isReady is %t with %q, expected %q", isReady, text, expected)
+		}
 	}
 }

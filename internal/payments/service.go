@@ -228,7 +228,7 @@ func (s *Service) openIndex(name string, visitKeys func(chain.Height, func(*bloc
 	return blockindex.Open(blockindex.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.Directory, name), ChainID: s.config.Network.ChainID,
 		ListRanges: s.store.ListRanges, VisitKeys: visitKeysWithHeapLimit, MayBeReplaced: s.store.OverlapsUnprovenBlocks,
-		MaxSegmentBytes: maxSegmentBytes, KeepsPruned: s.config.Archive, Logger: s.config.Logger,
+		MaxSegmentBytes: maxSegmentBytes, IsArchived: s.store.OverlapsArchive, Logger: s.config.Logger,
 	})
 }
 

@@ -21,3 +21,20 @@ The read index needs statements over a nonce that the reader drew. A collector k
 It sends the digest of all waiting nonces as its own, and adds their list to the response. A separate request for them would have replaced the upstream's own at the collector.
 
 A reserved slot must be found before the TLS handshake, or a flood could use up the handshakes. The observer's preamble now has the tag that a validator's has, and the acceptor tries it against each reserved key.
+
+## Archives of height ranges
+
+A range is a rule for pruning and for backfill in the block store, which already had gaps. Files are deleted whole, so a node holds up to one more at each end.
+
+A gap is filled downward from a certified block. A source that lacks the top of the gap now returns its highest certificate below it, so two sources with adjacent ranges fill one gap.
+The last blocks of a range need a certificate above them, hence the margin of 2,048 blocks.
+
+Sources do not name further sources. An untrusted one could otherwise make the node call any address, which is also why redirects are refused.
+
+A history is complete if its verified entries are as many as two account proofs show. That holds for the union of several archives' entries, so the client needs no map of ranges.
+It merges only the entries of archives that report a gap; a wrong count from any other still shows which URL is faulty.
+
+One run on loopback, with 800,000 transfers in 16,000 blocks and a validator that had pruned the first 7,000: archives of 1,501 onward and of 700 to 1,200 started empty and were complete within 45 s.
+A history of 2,048 entries from the archives of up to 1,500 and of 1,501 onward equaled that of a whole archive. Without the second, it failed with `pruned`.
+
+Left as it is: backfill from peers writes one file per response, 16 blocks each in that run, where a source's API gives about 1,100.

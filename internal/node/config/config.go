@@ -75,8 +75,16 @@ type Metrics struct {
 type Storage struct {
 	DiskCap ByteSize `toml:"disk_cap"`
 	Archive bool     `toml:"archive"`
+	// ArchiveFromHeight and ArchiveToHeight limit the heights that an archive keeps. 0 is no limit.
+	ArchiveFromHeight int64 `toml:"archive_from_height"`
+	ArchiveToHeight   int64 `toml:"archive_to_height"`
 	// ArchiveSources holds the API URLs of the archives from which this one fills its gaps.
 	ArchiveSources []string `toml:"archive_sources"`
+}
+
+// GetArchiveHeights returns the limits of an archive as blockstore.Config has them.
+func (s *Storage) GetArchiveHeights() chain.HeightRange {
+	return chain.HeightRange{First: chain.Height(s.ArchiveFromHeight), Last: chain.Height(s.ArchiveToHeight)}
 }
 
 // Consensus configures finality reports and round timing.

@@ -24,7 +24,7 @@ func TestSavedFileLoadsBackAndMentionsEveryKey(t *testing.T) {
 			ListenAddress: "0.0.0.0:5", TLSCertificateFile: `C:\"x".pem`, TLSKeyFile: "k\ney", FaucetKeyFile: "é.key",
 			FaucetAmount: 6, FaucetGrantsPerHour: 7, MaxConnections: 8, RequestsPerSecond: 9,
 		},
-		Storage: Storage{DiskCap: 1e9 + 1, Archive: true},
+		Storage: Storage{DiskCap: 1e9 + 1, Archive: true, ArchiveFromHeight: 10, ArchiveToHeight: 11},
 		Consensus: Consensus{
 			ThresholdPercent: 50, MinRound: Duration{time.Millisecond}, IdleRound: Duration{time.Second},
 			InitialDelay: Duration{time.Minute}, MinTimeout: Duration{3 * time.Millisecond}, MaxTimeout: Duration{time.Hour},
@@ -70,12 +70,15 @@ func TestWindowsFileKeepsTheDefaultsOfMissingKeys(t *testing.T) {
 }
 
 var invalidFiles = map[string]string{
-	"peers.serve_observers = true":                                   "peers.listen_address",
-	`peers.upstreams = ["host:7100"]`:                                "PUBLIC_KEY@HOST:PORT",
-	`peers.upstreams = ["` + nodeKey.String() + `@host"]`:            "peers.upstreams",
-	`peers.reserved_observers = ["` + strings.Repeat("0", 64) + `"]`: "peers.reserved_observers",
-	"[storage]\ndisc_cap = \"1GiB\"":                                 `line 2: unknown key "storage.disc_cap"`,
-	"[API]\nMAX_CONNECTIONS=5\nmax_connections=7":                    "api.max_connections: the key is set twice",
+	"peers.serve_observers = true":                                              "peers.listen_address",
+	`peers.upstreams = ["host:7100"]`:                                           "PUBLIC_KEY@HOST:PORT",
+	`peers.upstreams = ["` + nodeKey.String() + `@host"]`:                       "peers.upstreams",
+	`peers.reserved_observers = ["` + strings.Repeat("0", 64) + `"]`:            "peers.reserved_observers",
+	"[storage]\ndisc_cap = \"1GiB\"":                                            `line 2: unknown key "storage.disc_cap"`,
+	"[API]\nMAX_CONNECTIONS=5\nmax_connections=7":                               "api.max_connections: the key is set twice",
+	"[storage]\narchive_to_height = 5":                                          "storage.archive: value is false",
+	"[storage]\narchive = true\narchive_from_height = -1":                       "storage.archive_from_height: value is -1",
+	"[storage]\narchive = true\narchive_from_height = 6\narchive_to_height = 5": "storage.archive_to_height: value is 5",
 	"archive = true":                           `unknown key "archive"`,
 	"[p2p]\nx = 1":                             `unknown key "p2p`,
 	"[storage]\ndisk_cap = \"lots\"":           "disk_cap",

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"net/url"
 	"slices"
@@ -53,6 +54,13 @@ func (c *Config) Validate() error {
 	}
 	if len(c.Storage.ArchiveSources) != 0 && !c.Storage.Archive {
 		checkKey("storage.archive_sources", errors.New("list is not empty, expected storage.archive = true"))
+	}
+	checkKey("storage.archive_from_height", validateRange(c.Storage.ArchiveFromHeight, 0, math.MaxInt64))
+	if c.Storage.ArchiveToHeight != 0 {
+		checkKey("storage.archive_to_height", validateRange(c.Storage.ArchiveToHeight, max(1, c.Storage.ArchiveFromHeight), math.MaxInt64))
+	}
+	if c.Storage.GetArchiveHeights() != (chain.HeightRange{}) && !c.Storage.Archive {
+		checkKey("storage.archive", errors.New("value is false, expected true with storage.archive_from_height or storage.archive_to_height"))
 	}
 	checkKey("consensus.threshold_percent", validateRange(c.Consensus.ThresholdPercent, 1, int(chain.MaxThreshold)))
 	checkKey("consensus", c.Consensus.GetTiming().Validate())

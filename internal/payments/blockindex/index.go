@@ -58,9 +58,9 @@ type Config struct {
 	MayBeReplaced func(heights chain.HeightRange) bool
 	// MaxSegmentBytes limits one file: the unit of pruning, and the extra space of a merge.
 	MaxSegmentBytes int64
-	// KeepsPruned keeps segments below the earliest stored height, for a store that fills its gaps.
-	KeepsPruned bool
-	Logger      *slog.Logger
+	// IsArchived, if set, reports whether the store fills its gaps at one of heights. Their segments are kept.
+	IsArchived func(heights chain.HeightRange) bool
+	Logger     *slog.Logger
 }
 
 // Stats describes an Index.

@@ -180,7 +180,7 @@ func TestDiskUsageFollowsPruning(t *testing.T) {
 func TestSnapshotJumpAndBackfill(t *testing.T) {
 	store := newFakeStore(20, 1, 100)
 	config := store.getConfig(memfs.New(3), 1<<20)
-	config.KeepsPruned = true
+	config.IsArchived = func(chain.HeightRange) bool { return true }
 	index := openIndex(t, config)
 	checkLookups(t, index, store)
 	store.earliest.Store(9001)
@@ -188,6 +188,18 @@ func TestSnapshotJumpAndBackfill(t *testing.T) {
 	for _, earliest := range []uint64{9001, 8999, 3000, 1} {
 		store.earliest.Store(earliest)
 		checkLookups(t, index, store)
+	}
+}
+
+func TestOnlyArchivedAndStoredHeightsAreKept(t *testing.T) {
+	index := &Index{config: Config{IsArchived: func(heights chain.HeightRange) bool { return heights.First <= 200 && heights.Last >= 100 }}}
+	stored := chain.HeightRanges{{First: 150, Last: 210}, {First: 900, Last: 1000}}
+	for heights, expected := range map[heightRange]bool{
+		{1, 100}: true, {1, 101}: false, {210, 300}: false, {211, 900}: true, {211, 901}: false, {1001, 1100}: false,
+	} {
+		if isPruned := index.isPruned(heights, stored); isPruned != expected {
+			t.Errorf("isPruned(%v) is %t, expected %t", heights, isPruned, expected)
+		}
 	}
 }
 

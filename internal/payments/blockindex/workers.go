@@ -136,14 +136,20 @@ func (x *Index) createSegment(limiter *throttle, header segmentHeader, entries i
 	return written, err
 }
 
+// isPruned reports whether heights end below a stored block and the store neither has nor fetches one of them.
+func (x *Index) isPruned(heights heightRange, stored chain.HeightRanges) bool {
+	next, found := stored.FindNext(heights.first)
+	return found && heights.end <= next.First &&
+		(x.config.IsArchived == nil || !x.config.IsArchived(chain.HeightRange{First: heights.first, Last: heights.end - 1}))
+}
+
 // planMaintenance returns the most urgent maintenance step, or nil.
 func (x *Index) planMaintenance() func(*throttle) error {
 	stored := x.config.ListRanges()
-	lowest, _ := stored.FindNext(0)
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, checked := range x.segments {
-		if checked.isDamaged.Load() || (checked.end <= lowest.First && !x.config.KeepsPruned) {
+		if checked.isDamaged.Load() || x.isPruned(checked.heightRange, stored) {
 			return func(*throttle) error { return x.replaceSegments([]*segment{checked}, nil) }
 		}
 	}
