@@ -12,8 +12,11 @@ import (
 
 // These settings matter only on a core that several nodes share.
 const (
-	// startUpNiceOffset gives a starting node about a tenth of the scheduler weight of its neighbours (journal/decisions/catch-up.md).
-	startUpNiceOffset = 10
+	// maxStartUpNiceOffset gives a starting node about a tenth of the scheduler weight of its neighbours, so that it uses their idle time.
+	// Each startUpInterval, the offset moves by startUpNiceStep toward reservedProcessorShare (journal/decisions/overload-control.md).
+	maxStartUpNiceOffset, startUpNiceStep = 10, 3
+	startUpInterval                       = 200 * time.Millisecond
+	reservedProcessorShare                = 0.25
 	// leaderNiceOffset gives a leader, for which the whole network waits, about nine times their weight (journal/decisions/round-latency.md).
 	leaderNiceOffset = -10
 	minNice, maxNice = -20, 19
@@ -31,11 +34,12 @@ type priorityController struct {
 
 	mutex                 sync.Mutex
 	isStarting, isLeading bool
+	startUpNiceOffset     int
 }
 
-// newPriorityController sets the time slice, and lowers the priority until NoteCaughtUp is called or startUpTimeout
-// has passed, so that the replay, handshakes and catch-up after a start yield to running nodes on the same machine.
-func newPriorityController(startUpTimeout time.Duration) *priorityController {
+// newPriorityController sets the time slice, and lowers the priority until NoteCaughtUp is called, so that
+// the replay, handshakes and catch-up after a start yield to running nodes on the same machine.
+func newPriorityController() *priorityController {
 	threadIDs, listErr := listThreads()
 	for _, threadID := range threadIDs {
 		if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
@@ -45,9 +49,39 @@ func newPriorityController(startUpTimeout time.Duration) *priorityController {
 	}
 	original, err := getNice(0)
 	controller := &priorityController{isEnabled: listErr == nil && err == nil && canRestoreNice(original), originalNice: original}
+	controller.startUpNiceOffset = maxStartUpNiceOffset
 	controller.updateRole(&controller.isStarting, true)
-	time.AfterFunc(startUpTimeout, controller.NoteCaughtUp)
+	go controller.reserveProcessorShare()
 	return controller
+}
+
+// reserveProcessorShare runs until the node has caught up. At the lowest priority, it would not gain on the chain on a saturated core.
+func (p *priorityController) reserveProcessorShare() {
+	for isStarting := true; isStarting; {
+		start, startCPUTime := time.Now(), getCPUTime()
+		time.Sleep(startUpInterval)
+		share := float64(getCPUTime()-startCPUTime) / float64(time.Since(start))
+		p.mutex.Lock()
+		if isStarting = p.isStarting; isStarting {
+			p.startUpNiceOffset = adjustNiceOffset(p.startUpNiceOffset, share)
+			p.applyNice()
+		}
+		p.mutex.Unlock()
+	}
+}
+
+// adjustNiceOffset returns the offset that follows one at which the process has used share of a processor.
+func adjustNiceOffset(offset int, share float64) int {
+	if share < reservedProcessorShare {
+		return max(offset-startUpNiceStep, 0)
+	}
+	return min(offset+startUpNiceStep, maxStartUpNiceOffset)
+}
+
+func getCPUTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // It fails only for an unknown clock.
+	return time.Duration(used.Nano())
 }
 
 // NoteCaughtUp implements node.RoleListener.
@@ -69,7 +103,7 @@ func (p *priorityController) updateRole(flag *bool, value bool) {
 func (p *priorityController) applyNice() {
 	nice := p.originalNice
 	if p.isStarting {
-		nice = min(nice+startUpNiceOffset, maxNice)
+		nice = min(nice+p.startUpNiceOffset, maxNice)
 	} else if p.isLeading {
 		nice = max(nice+leaderNiceOffset, minNice)
 	}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -23,22 +25,34 @@ func TestPriorityIsLoweredOnlyIfItCanBeRestored(t *testing.T) {
 	original, err := getNice(0)
 	testutil.RequireNoError(t, err)
 	if !canRestoreNice(original) {
-		newPriorityController(time.Minute)
+		newPriorityController()
 		if nice, _ := getNice(0); nice != original {
 			t.Fatalf("nice value is %d without the right to restore it, expected %d", nice, original)
 		}
 		return
 	}
-	controller := newPriorityController(time.Minute)
-	isLowered := hasNice(t, min(original+startUpNiceOffset, maxNice))
-	if controller.NoteCaughtUp(); !isLowered || !hasNice(t, original) {
-		t.Fatalf("all threads were lowered: %t; all were restored: %t", isLowered, hasNice(t, original))
-	}
-	// NoteCaughtUp waits for the timer's call, which would otherwise reset the nice values of the next test.
-	defer newPriorityController(10 * time.Millisecond).NoteCaughtUp()
-	for deadline := time.Now().Add(10 * time.Second); !hasNice(t, original); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the priority was not restored at the timeout")
+	// In a bubble, the offset changes only while this goroutine sleeps.
+	synctest.Test(t, func(t *testing.T) {
+		controller := newPriorityController()
+		isLowered := hasNice(t, min(original+maxStartUpNiceOffset, maxNice))
+		if controller.NoteCaughtUp(); !isLowered || !hasNice(t, original) {
+			t.Errorf("all threads were lowered: %t; all were restored: %t", isLowered, hasNice(t, original))
+		}
+		time.Sleep(2 * startUpInterval)
+	})
+}
+
+// Each step of the nice value changes a thread's scheduler weight by a factor of 1.25.
+func TestStartingNodeGetsItsShareOfASaturatedCoreAndOtherwiseIdleTime(t *testing.T) {
+	const neighbourCount = 4
+	for idleShare, expected := range map[float64]int{0: 0, 0.5: maxStartUpNiceOffset} {
+		offset := maxStartUpNiceOffset / 2
+		for range time.Second / startUpInterval {
+			weight := math.Pow(1.25, -float64(offset))
+			offset = adjustNiceOffset(offset, max(idleShare, weight/(weight+neighbourCount)))
+		}
+		if offset != expected {
+			t.Errorf("the offset is %d on a core with an idle share of %.1f, expected %d", offset, idleShare, expected)
 		}
 	}
 }
@@ -50,7 +64,7 @@ func TestLeaderRunsAtAHigherPriorityDuringItsTurn(t *testing.T) {
 	if !canRestoreNice(raised) {
 		t.Skipf("the process may not set the nice value %d", raised)
 	}
-	controller := newPriorityController(time.Minute)
+	controller := newPriorityController()
 	controller.NoteCaughtUp()
 	controller.NoteLeading(true)
 	isRaised := hasNice(t, raised)

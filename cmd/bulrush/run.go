@@ -8,7 +8,6 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,9 +15,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/cli/devnet"
 	"github.com/bulrush-network/bulrush/internal/node"
 )
-
-// maxLowPriorityTime bounds the delay of a start on a machine that has no idle time.
-const maxLowPriorityTime = 15 * time.Second
 
 func newStartCommand() *cobra.Command {
 	command := &cobra.Command{Use: "start --home DIR", Short: "Run a validator or an observer until it is interrupted", Args: cobra.NoArgs}
@@ -38,7 +34,7 @@ func newStartCommand() *cobra.Command {
 			}()
 		}
 		return node.Run(ctx, node.Options{
-			Home: *directory, LogOutput: command.ErrOrStderr(), RoleListener: newPriorityController(maxLowPriorityTime), TakesOver: *takesOver,
+			Home: *directory, LogOutput: command.ErrOrStderr(), RoleListener: newPriorityController(), TakesOver: *takesOver,
 		})
 	}
 	return command
