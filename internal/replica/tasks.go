@@ -111,13 +111,14 @@ func (r *Replica) startPayloadChecks(entries []*payloadEntry) (hasCompleted bool
 	})
 }
 
-// startExecution sets r.stages.unstored in its completion.
+// startExecution sets r.stages.unstored in its completion. A validator that is behind executes a block
+// that catch-up has proven as catch-up does, since with the signature checks it would not gain on a saturated chain.
 func (r *Replica) startExecution(block *dag.Block) {
 	entry, state := r.payloads.entries[block.ID], r.config.Application
-	payload := entry.payload
+	payload, certified := entry.payload, r.catchUp.FindCommit(block.Header)
 	var record *blockstore.Record
 	var err error
-	r.queueJob(&r.stages.execute, StageExecute, []*payloadEntry{entry}, func() { record, err = executor.ApplyBlock(state, block.Header, payload, nil) }, func() {
+	r.queueJob(&r.stages.execute, StageExecute, []*payloadEntry{entry}, func() { record, err = executor.ApplyBlock(state, block.Header, payload, certified) }, func() {
 		if err != nil {
 			r.recordFailure(fmt.Errorf("execute block %d: %w", block.Height, err))
 			return

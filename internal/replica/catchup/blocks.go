@@ -77,6 +77,14 @@ func (c *Client) FindPayload(block *chain.Block) (payload []byte, isQueued bool)
 	return queued.record.Payload, true
 }
 
+// FindCommit returns the certified commit of block, or nil unless that is queued.
+func (c *Client) FindCommit(block *chain.Block) *chain.Commit {
+	if queued := c.findQueued(block.Height); queued != nil && queued.commit.BlockID == block.ID {
+		return new(queued.commit)
+	}
+	return nil
+}
+
 // dropExecutedBlocks removes the blocks that the store holds from the queue, and the requests for them.
 func (c *Client) dropExecutedBlocks() {
 	height := c.getHeight()

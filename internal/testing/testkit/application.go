@@ -84,6 +84,8 @@ func isForged(entry string) bool { return strings.HasPrefix(entry, ForgedPrefix)
 type Application struct {
 	// BeforeFlush, if set, is called before the state is written to the file system.
 	BeforeFlush func() error
+	// TrustedCount is the number of blocks that Execute has applied without the check for forged entries.
+	TrustedCount int
 
 	network    *chain.Network
 	fileSystem storage.FS
@@ -183,7 +185,9 @@ func (a *Application) Execute(block *chain.Block, payload application.Payload) (
 		}
 	}
 	var outcomes []byte
-	payload.(*Payload).checkEntries(block)
+	if payload.(*Payload).checkEntries(block); payload.(*Payload).isTrusted {
+		a.TrustedCount++
+	}
 	for _, entry := range payload.(*Payload).Entries {
 		entry = strings.Clone(trimPadding(entry))
 		isNew := !a.isExecuted[entry] && !payload.IsVoid()
