@@ -144,7 +144,7 @@ func (c *Client) EncodeBalanceFile(ctx context.Context, balance *BalanceProof) (
 			continue
 		}
 		commitChain, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (*api.CommitChain, error) {
-			return c.fetchCommitChain(ctx, target, height, DefaultThreshold)
+			return c.fetchCommitChain(ctx, target, height, DefaultThreshold, false)
 		})
 		if err != nil {
 			return nil, fmt.Errorf("read the certificate for height %d: %w", height, err)

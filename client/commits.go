@@ -39,13 +39,16 @@ type commitCache struct {
 	certificateCount, summitProofCount atomic.Uint64
 	// verifyMutex makes a second copy of a certificate wait for the verification of the first.
 	verifyMutex sync.Mutex
-	anchors     anchorSet
 
 	mutex             sync.Mutex
 	current, previous map[Height]*provedCommit
+	// anchors are commits at intervals below a distant proof, so that neither a retry nor the next height repeats a descent.
+	anchors map[provedCommit]bool
 }
 
-func newCommitCache() *commitCache { return &commitCache{current: map[Height]*provedCommit{}} }
+func newCommitCache() *commitCache {
+	return &commitCache{current: map[Height]*provedCommit{}, anchors: map[provedCommit]bool{}}
+}
 
 // findCommit returns the commit at height if it is proved at threshold, or nil.
 func (c *commitCache) findCommit(height Height, threshold Percent) *provedCommit {
@@ -92,16 +95,20 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 	return proved, nil
 }
 
+func requestCommitChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*bulrushv1.CommitChain, error) {
+	request := &bulrushv1.GetCommitChainRequest{Height: uint64(height), ThresholdPercent: uint32(threshold), AcceptSummitProof: acceptsSummit}
+	response, err := callMethod(ctx, target.getService().GetCommitChain, request)
+	return response.GetCommitChain(), err
+}
+
 func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
-	response, err := callMethod(ctx, target.getService().GetCommitChain, &bulrushv1.GetCommitChainRequest{
-		Height: uint64(height), ThresholdPercent: uint32(threshold), AcceptSummitProof: true,
-	})
+	message, err := requestCommitChain(ctx, target, height, threshold, true)
 	if isProofTooDistant(err) {
 		return c.proveDistantCommit(ctx, target, height, threshold)
 	} else if err != nil {
 		return nil, err
 	}
-	return c.verifyCommitChain(ctx, target, response.GetCommitChain(), height, threshold)
+	return c.verifyCommitChain(ctx, target, message, height, threshold)
 }
 
 // proveCommitWithRetries is proveCommit for a caller that falls back to a lower height. claimant may be

@@ -77,7 +77,7 @@ func (r *depositReader) confirmPage(ctx context.Context, from Position) (merged 
 	isSufficient := func(pages []DepositPage) bool { return len(pages) >= countRequired() }
 	pages, err := collectResponses(ctx, r.Inspector, policy, isSufficient, func(ctx context.Context, target *node) (DepositPage, error) {
 		page, err := r.readPage(ctx, target, from)
-		if errors.As(decodeError(err), new(*PrunedError)) && !errors.Is(err, errNoCertificate) {
+		if errors.As(convert.DecodeError(err), new(*PrunedError)) && !errors.Is(err, errNoCertificate) {
 			prunedCount.Add(1)
 		}
 		return page, err
@@ -98,13 +98,13 @@ func (r *depositReader) readPage(ctx context.Context, target *node, from Positio
 	callContext, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	response, err := callMethod(callContext, target.getService().ReadDeposits, &bulrushv1.ReadDepositsRequest{
-		Addresses: r.addresses, From: convert.EncodePosition((*api.Position)(&from)), ThresholdPercent: uint32(r.threshold),
+		Addresses: r.addresses, From: convert.EncodePosition(&from), ThresholdPercent: uint32(r.threshold),
 		WaitMs: convert.ToMilliseconds(depositWaitTime), WithPath: !r.skipProofs,
 	})
 	if err != nil {
 		return page, err
 	}
-	if page.Next = Position(convert.DecodePosition(response.GetNext())); !from.IsBefore(page.Next) {
+	if page.Next = convert.DecodePosition(response.GetNext()); !from.IsBefore(page.Next) {
 		return page, errNoNewBlock
 	}
 	entries, err := convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry)

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -22,69 +19,45 @@ import (
 const (
 	// anchorInterval is the number of commits that are fetched before their hashes can be checked.
 	anchorInterval = 1024
-	// maxAnchorCount limits an anchorSet to about 3 MiB.
+	// maxAnchorCount limits the anchors to about 10 MiB.
 	maxAnchorCount = 16384
-	// maxProbeCount suffices to double a distance up to 2^40 and bisect it.
-	maxProbeCount = 64
-	// probeTimeout is the time for which a node waits for a proof of a probed height.
-	probeTimeout = 500 * time.Millisecond
+	// maxProbeCount covers an outage of 33 million blocks. The descent takes 32 requests per probe.
+	maxProbeCount = 4096
 )
 
-// anchorSet holds proved commits at intervals, so that neither a retry nor the next height repeats a descent.
-// The zero value is ready to use.
-type anchorSet struct {
-	mutex   sync.Mutex
-	anchors []*provedCommit
-}
-
-// findAnchor returns the lowest commit at or above height that is proved at threshold, or nil.
-func (s *anchorSet) findAnchor(height Height, threshold Percent) (lowest *provedCommit) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, anchor := range s.anchors {
+// findAnchor returns the lowest anchor at or above height that is proved at threshold, or nil.
+func (c *commitCache) findAnchor(height Height, threshold Percent) (lowest *provedCommit) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for anchor := range c.anchors {
 		if anchor.commit.Height >= height && anchor.threshold >= threshold && (lowest == nil || anchor.commit.Height < lowest.commit.Height) {
-			lowest = anchor
+			lowest = new(anchor)
 		}
 	}
 	return lowest
 }
 
-// addAnchor evicts the oldest anchor from a full set.
-func (s *anchorSet) addAnchor(added *provedCommit) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !slices.ContainsFunc(s.anchors, func(anchor *provedCommit) bool { return *anchor == *added }) {
-		s.anchors = append(s.anchors[max(0, len(s.anchors)+1-maxAnchorCount):], added)
+func (c *commitCache) addAnchor(added *provedCommit) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.anchors) == maxAnchorCount {
+		clear(c.anchors)
 	}
+	c.anchors[*added] = true
 }
 
 // isProofTooDistant interprets an error of GetCommitChain, which waits if no proof exists yet.
 func isProofTooDistant(err error) bool { return connect.CodeOf(err) == connect.CodeNotFound }
 
 // findLaterChain returns a verified commit chain that starts above height, and its threshold.
-func (c *Client) findLaterChain(
-	ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool,
-) (*api.CommitChain, Percent, error) {
-	// The proof is too distant from low. No proof covers high, which is 0 until such a height is known.
-	low, high := height, Height(0)
-	for range maxProbeCount {
-		probed := low + max(api.MaxCommitChainLength, min(low-height, 1<<40))
-		if high != 0 {
-			probed = low + (high-low)/2
-		}
-		response, err := callMethod(ctx, target.getService().GetCommitChain, &bulrushv1.GetCommitChainRequest{
-			Height: uint64(probed), ThresholdPercent: uint32(threshold), AcceptSummitProof: acceptsSummit,
-			TimeoutMs: convert.ToMilliseconds(probeTimeout),
-		})
-		switch {
-		case isProofTooDistant(err):
-			low = probed
-		case err != nil && (ctx.Err() != nil || probed-low <= api.MaxCommitChainLength):
+func (c *Client) findLaterChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, Percent, error) {
+	// The proof is more than one step above the previous probe, so no probe passes it.
+	for probeCount := Height(1); probeCount <= maxProbeCount; probeCount++ {
+		probed := height + probeCount*api.MaxCommitChainLength
+		if message, err := requestCommitChain(ctx, target, probed, threshold, acceptsSummit); err == nil {
+			return c.verifyUncachedChain(ctx, target, message, probed, threshold)
+		} else if !isProofTooDistant(err) {
 			return nil, 0, describeLinkError(probed, err)
-		case err != nil:
-			high = probed
-		default:
-			return c.verifyUncachedChain(ctx, target, response.GetCommitChain(), probed, threshold)
 		}
 	}
 	return nil, 0, fmt.Errorf("no proof of %d%% above height %d in %d requests", threshold, height, maxProbeCount)
@@ -122,8 +95,7 @@ func fetchAncestors(ctx context.Context, target *node, first Height, successor *
 
 // proveDistantCommit returns the commit at height, whose nearest proof is too distant for one commit chain.
 func (c *Client) proveDistantCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
-	anchors := &c.commits.anchors
-	anchor := anchors.findAnchor(height, threshold)
+	anchor := c.commits.findAnchor(height, threshold)
 	if anchor == nil {
 		commitChain, reached, err := c.findLaterChain(ctx, target, height, threshold, true)
 		if err != nil {
@@ -132,7 +104,7 @@ func (c *Client) proveDistantCommit(ctx context.Context, target *node, height He
 		anchor = &provedCommit{commit: *proof.GetFirstCommit(commitChain), threshold: reached}
 	}
 	for anchor.commit.Height > height {
-		anchors.addAnchor(anchor)
+		c.commits.addAnchor(anchor)
 		first := anchor.commit.Height - min(anchor.commit.Height-height, anchorInterval)
 		commits, err := fetchAncestors(ctx, target, first, &anchor.commit)
 		if err != nil {
@@ -149,10 +121,14 @@ func (c *Client) proveDistantCommit(ctx context.Context, target *node, height He
 	return anchor, nil
 }
 
-// fetchDistantChain returns all commits from height to a proof that is too distant for one response.
-func (c *Client) fetchDistantChain(
-	ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool,
-) (*api.CommitChain, error) {
+// fetchCommitChain returns a verified chain from height to a certificate or, with acceptsSummit, a summit proof, however distant that is.
+func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, error) {
+	if message, err := requestCommitChain(ctx, target, height, threshold, acceptsSummit); err == nil {
+		commitChain, _, err := c.verifyUncachedChain(ctx, target, message, height, threshold)
+		return commitChain, err
+	} else if !isProofTooDistant(err) {
+		return nil, err
+	}
 	commitChain, _, err := c.findLaterChain(ctx, target, height, threshold, acceptsSummit)
 	if err != nil {
 		return nil, err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
-	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 )
 
 var (
@@ -19,24 +18,6 @@ var (
 	// ErrInvalid is wrapped by the error for a response or proof that fails verification.
 	ErrInvalid = chain.ErrInvalid
 )
-
-// PrunedError reports a read below a node's retention, or in a gap of its blocks.
-type PrunedError struct {
-	// EarliestHeight is the first height after the missing blocks.
-	EarliestHeight Height
-}
-
-// Error names the earliest height that the node holds.
-func (e *PrunedError) Error() string { return (*api.PrunedError)(e).Error() }
-
-// decodeError converts the error of a call into one of the errors that callers test for.
-func decodeError(err error) error {
-	err = convert.DecodeError(err)
-	if pruned, found := errors.AsType[*api.PrunedError](err); found {
-		return (*PrunedError)(pruned)
-	}
-	return err
-}
 
 // GetFailureReason returns the reason that a node gave for not serving a query, or else ReasonUnreachable.
 func GetFailureReason(err error) Reason {

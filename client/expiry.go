@@ -73,7 +73,7 @@ func (s *submitter) resolveExpiryGroup(key expiryClaimKey, group *expiryGroup) {
 	defer s.unlockAndDeliverResults()
 	var failed failure
 	if err != nil {
-		failed = s.recordUnprovedExpiry(key.claimant, decodeError(err))
+		failed = s.recordUnprovedExpiry(key.claimant, convert.DecodeError(err))
 	}
 	for index, claiming := range attempts {
 		switch {

@@ -57,7 +57,7 @@ func (c *Client) GetExpiryProof(ctx context.Context, expired Transfer, threshold
 		if absences[0].Absence == nil {
 			return nil, errOrdered
 		}
-		commitChain, err := c.fetchCommitChain(ctx, target, absences[0].Height, threshold)
+		commitChain, err := c.fetchCommitChain(ctx, target, absences[0].Height, threshold, false)
 		if err != nil {
 			return nil, err
 		}

@@ -70,7 +70,7 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 		start := *from
 		page, from, err = r.fetchPage(ctx, target, start)
 		// The count shows whether a gap of the archive hides an entry.
-		if pruned, isPruned := errors.AsType[*PrunedError](decodeError(err)); isPruned && !r.client.skipProofs &&
+		if pruned, isPruned := errors.AsType[*PrunedError](convert.DecodeError(err)); isPruned && !r.client.skipProofs &&
 			start.Height < pruned.EarliestHeight && pruned.EarliestHeight <= r.later.Height {
 			from, gapErr, err = &api.Position{Height: pruned.EarliestHeight}, err, nil
 		}

@@ -50,11 +50,11 @@ func deriveHistory(blocks []*Block, address Address) (entries []HistoryEntry) {
 	for _, block := range blocks {
 		for index, entry := range block.Entries {
 			if entry.Transfer.Sender == address || (entry.Transfer.Recipient == address && (entry.Outcome == Applied || !block.Commit.IsExtended)) {
-				entries = append(entries, HistoryEntry{Entry: entry, Position: Position{block.Commit.Height, uint32(index)}, Time: block.Time, Fee: block.Fee})
+				entries = append(entries, HistoryEntry{Entry: entry, Position: Position{Height: block.Commit.Height, Index: uint32(index)}, Time: block.Time, Fee: block.Fee})
 			}
 		}
 		if fees := block.Fee * uint64(len(block.Entries)); fees != 0 && address == transfer.TreasuryAddress {
-			entries = append(entries, HistoryEntry{Position: Position{block.Commit.Height, uint32(len(block.Entries))}, Time: block.Time, CollectedFees: fees})
+			entries = append(entries, HistoryEntry{Position: Position{Height: block.Commit.Height, Index: uint32(len(block.Entries))}, Time: block.Time, CollectedFees: fees})
 		}
 	}
 	return entries

@@ -56,7 +56,7 @@ func (i *Inspector) GetStatus(ctx context.Context) (NodeStatus, error) {
 			return NodeStatus{}, err
 		}
 		status, err := convert.DecodeStatus(response)
-		return exportStatus(&status), markMalformed(err)
+		return status, markMalformed(err)
 	})
 }
 
@@ -67,10 +67,7 @@ func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
 		if err != nil {
 			return nil, err
 		}
-		peers, err := convert.DecodeList(response.GetPeers(), "peers", func(message *bulrushv1.Peer) (Peer, error) {
-			peer, err := convert.DecodePeer(message)
-			return Peer(peer), err
-		})
+		peers, err := convert.DecodeList(response.GetPeers(), "peers", convert.DecodePeer)
 		return peers, markMalformed(err)
 	})
 }

@@ -1,47 +1,16 @@
 package client
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // Commit is the result of executing a block. Validators sign its hash.
-type Commit struct {
-	// Height is the block's height.
-	Height Height
-	// BlockID is the block's hash.
-	BlockID Hash
-	// Previous is the hash of the commit at Height-1.
-	Previous Hash
-	// OutcomeRoot is the Merkle root of the ids and outcomes of the block's transfers.
-	OutcomeRoot Hash
-	// OutcomeCount is the number of those transfers.
-	OutcomeCount uint32
-	// SnapshotHeight is the height of the latest committed ledger snapshot, or 0.
-	SnapshotHeight Height
-	// SnapshotRoot is the hash of that snapshot.
-	SnapshotRoot Hash
-	// IsExtended is set from rules version 2 on. Otherwise the following fields are zero.
-	IsExtended bool
-	// Time is that of the block.
-	Time Timestamp
-	// Epoch is that of the block.
-	Epoch Epoch
-	// NextEpochHash identifies the validators and parameters of the next block.
-	NextEpochHash Hash
-	// StateRoot covers every account after the block. Package accountproof defines it.
-	StateRoot Hash
-	// SealEndTime is the expiry, in Unix seconds, of the first transfer key that is not sealed.
-	SealEndTime uint64
-	// SealEndID is the id of that key.
-	SealEndID Hash
-	// SealRoot covers the range of expired transfers that the block seals.
-	SealRoot Hash
-}
+type Commit types.Commit
 
 // ComputeHash returns the hash that validators sign and that the next commit names as Previous.
 func (c *Commit) ComputeHash() Hash { return (*chain.Commit)(c).ComputeHash() }
@@ -74,22 +43,6 @@ type Entry struct {
 	Outcome Outcome
 	// Transfer is nil in a Block unless BlockRange.WithTransfers was set.
 	Transfer *Transfer
-}
-
-// Position identifies an entry in the finalized order.
-type Position struct {
-	// Height is the entry's block.
-	Height Height
-	// Index is the entry's index in Block.Entries.
-	Index uint32
-}
-
-// IsBefore reports whether p precedes other in the finalized order.
-func (p Position) IsBefore(other Position) bool { return api.Position(p).IsBefore(api.Position(other)) }
-
-// Compare returns -1, 0 or 1 as p precedes, equals or follows other.
-func (p Position) Compare(other Position) int {
-	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Index, other.Index))
 }
 
 // HistoryRequest selects a page of an account's transfers.
@@ -133,7 +86,7 @@ func exportEntry(entry api.Entry) Entry {
 }
 
 func exportHistoryEntry(network *chain.Network, entry *api.HistoryEntry) HistoryEntry {
-	exported := HistoryEntry{exportEntry(entry.Entry), Position(entry.Position), exportTime(entry.Time), proof.GetTransferFee(network, entry), entry.CollectedFees}
+	exported := HistoryEntry{exportEntry(entry.Entry), entry.Position, exportTime(entry.Time), proof.GetTransferFee(network, entry), entry.CollectedFees}
 	if entry.Transfer != nil {
 		exported.Transfer = new(*exported.Transfer) // The cache keeps the original.
 	}

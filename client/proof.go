@@ -43,7 +43,7 @@ func verifyProof(received *proof.Proof, history *membership.History, threshold P
 		return nil, err
 	}
 	commit := proof.GetFirstCommit(&received.Chain)
-	return &Proof{exportEntry(received.Entry), Position(received.Position), exportTime(commit.Time), proof.GetFee(history.GetLatest().Network, commit), received, history, reached}, nil
+	return &Proof{exportEntry(received.Entry), received.Position, exportTime(commit.Time), proof.GetFee(history.GetLatest().Network, commit), received, history, reached}, nil
 }
 
 // GetProof returns a verified proof of a final transfer and the threshold that it reaches.
@@ -65,32 +65,24 @@ func (c *Client) fetchProof(
 	if err != nil {
 		return nil, 0, err
 	}
-	request := &bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(threshold)}
-	request.AcceptSummitProof = acceptsSummit
+	// Up to the network's threshold, no proof is too distant for one response.
+	request := &bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(min(threshold, chain.NetworkThreshold)), AcceptSummitProof: acceptsSummit}
 	verified, err := searchTransfer(ctx, c, func(ctx context.Context, target *node) (*Proof, error) {
 		response, err := callMethod(ctx, target.getService().GetProof, request)
-		isDistant := isProofTooDistant(err) && threshold > chain.NetworkThreshold
-		if isDistant {
-			// This request fails too if it is the transfer that the node lacks.
-			response, err = callMethod(ctx, target.getService().GetProof, &bulrushv1.GetProofRequest{Id: id.String()})
+		if err != nil {
+			return nil, err
 		}
-		if err == nil {
-			err = c.followEpochs(ctx, target, response.GetCommitChain(), threshold)
+		received, err := convert.DecodeHistoryEntry(response.GetEntry())
+		if received.ID = id; err != nil {
+			return nil, markMalformed(err)
+		}
+		commitChain, reached, err := c.verifyUncachedChain(ctx, target, response.GetCommitChain(), received.Height, 1)
+		if err == nil && reached < threshold {
+			commitChain, err = c.fetchCommitChain(ctx, target, received.Height, threshold, acceptsSummit)
 		}
 		if err != nil {
 			return nil, err
 		}
-		received, entryErr := convert.DecodeHistoryEntry(response.GetEntry())
-		commitChain, chainErr := convert.DecodeCommitChain(response.GetCommitChain(), c.getLatestNetwork())
-		if err := errors.Join(entryErr, chainErr); err != nil {
-			return nil, markMalformed(err)
-		}
-		if isDistant {
-			if commitChain, err = c.fetchDistantChain(ctx, target, received.Height, threshold, acceptsSummit); err != nil {
-				return nil, err
-			}
-		}
-		received.ID = id
 		if received.Transfer == nil || (commitChain.Summit != nil && !acceptsSummit) {
 			return nil, fmt.Errorf("%w: the proof lacks its transfer, or is a summit proof that was not requested", ErrInvalid)
 		}
@@ -132,20 +124,6 @@ func resolveFileArguments(network *Network, threshold Percent) (*membership.Hist
 		err = trusted.CheckTrustPeriod(types.NewTimestamp(network.Anchor.ConfirmedAt), types.NewTimestamp(time.Now()))
 	}
 	return trusted, threshold, err
-}
-
-// fetchCommitChain returns a verified chain from height to a certificate.
-func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Height, threshold Percent) (*api.CommitChain, error) {
-	response, err := callMethod(ctx, target.getService().GetCommitChain, &bulrushv1.GetCommitChainRequest{
-		Height: uint64(height), ThresholdPercent: uint32(threshold),
-	})
-	if isProofTooDistant(err) {
-		return c.fetchDistantChain(ctx, target, height, threshold, false)
-	} else if err != nil {
-		return nil, err
-	}
-	commitChain, _, err := c.verifyUncachedChain(ctx, target, response.GetCommitChain(), height, threshold)
-	return commitChain, err
 }
 
 // verifyUncachedChain returns the chain of message, which starts at height, and its threshold.

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 )
 
 const (
@@ -258,7 +259,7 @@ func (s *nodeSet) recordQueryError(source *node, err error) error {
 	case connect.CodeOf(err) == connect.CodeUnavailable:
 		source.recordFault(unreachableAvoidance)
 	}
-	return fmt.Errorf("node %s: %w", source.url, decodeError(err))
+	return fmt.Errorf("node %s: %w", source.url, convert.DecodeError(err))
 }
 
 // waitForDuration returns after duration, or with the cause of ctx's end.

@@ -32,6 +32,20 @@ type (
 	Timestamp = types.Timestamp
 	// Reference is up to 32 bytes of UTF-8 text. String returns it, and UnmarshalText sets it.
 	Reference = types.Reference
+	// Position identifies an entry in the finalized order, by its Height and its Index in that block.
+	Position = types.Position
+	// PrunedError reports a read below a node's retention, or in a gap of its blocks.
+	PrunedError = types.PrunedError
+	// NodeStatus describes a node's state and, if it is not finalizing, the cause.
+	NodeStatus = types.NodeStatus
+	// CatchUpProgress tells how far behind a node is.
+	CatchUpProgress = types.CatchUpProgress
+	// Peer describes another node as one node sees it.
+	Peer = types.Peer
+	// ValidatorList is one node's view of the current validators.
+	ValidatorList = types.ValidatorList
+	// Validator describes one validator.
+	Validator = types.Validator
 	// RulesVersion numbers the rule sets of the protocol.
 	RulesVersion = types.RulesVersion
 )

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"fmt"
-	"math/rand"
 	"reflect"
 	"testing"
-	"testing/quick"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -30,24 +27,5 @@ func TestConstantsEqualThoseOfTheNode(t *testing.T) {
 	}
 	if next := transfer.Outcome(len(names)); next.IsValid() {
 		t.Errorf("the client has no constant for the outcome %s", next)
-	}
-}
-
-func TestStatusHasEveryFieldOfTheNode(t *testing.T) {
-	isPreserved := func(status api.NodeStatus) bool {
-		original, exported := reflect.ValueOf(status), reflect.ValueOf(exportStatus(&status))
-		for field, value := range original.Fields() {
-			expected, actual := value.Interface(), exported.FieldByName(field.Name)
-			if blockTime, isTime := expected.(Timestamp); isTime {
-				expected = exportTime(blockTime)
-			}
-			if !actual.IsValid() || fmt.Sprint(actual) != fmt.Sprint(expected) {
-				return false
-			}
-		}
-		return true
-	}
-	if err := quick.Check(isPreserved, &quick.Config{Rand: rand.New(rand.NewSource(1))}); err != nil {
-		t.Errorf("NodeStatus or exportStatus lacks a field of api.NodeStatus: %v", err)
 	}
 }

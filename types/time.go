@@ -16,6 +16,9 @@ func NewTimestamp(instant time.Time) Timestamp {
 // ToTime returns the timestamp in UTC.
 func (t Timestamp) ToTime() time.Time { return time.UnixMilli(int64(t)).UTC() }
 
+// IsZero reports whether the block has no time.
+func (t Timestamp) IsZero() bool { return t == 0 }
+
 // ToSeconds returns the whole seconds since the Unix epoch.
 func (t Timestamp) ToSeconds() uint64 { return uint64(t) / 1000 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 const (
@@ -21,35 +22,7 @@ const (
 
 // Commit is the result of executing one block. Commits form a hash chain, so
 // the commit hash in a unit covers every earlier block and outcome.
-type Commit struct {
-	Height  Height
-	BlockID Hash
-	// Previous is the hash of the commit at Height-1.
-	Previous Hash
-	// OutcomeRoot is the Merkle root of the block's OutcomeCount outcomes.
-	OutcomeRoot  Hash
-	OutcomeCount uint32
-	// SnapshotHeight and SnapshotRoot identify the latest snapshot whose root is
-	// committed. Both are zero until the first one is.
-	SnapshotHeight Height
-	SnapshotRoot   Hash
-
-	// IsExtended is set from RulesVersion2 on. Otherwise the following fields are zero and not encoded.
-	IsExtended bool
-	// Time is that of the block.
-	Time Timestamp
-	// Epoch is that of the block.
-	Epoch Epoch
-	// NextEpochHash is Network.GetEpochHash of the epoch of the next block.
-	NextEpochHash Hash
-	// StateRoot covers every account after the block. Package accountproof defines it.
-	StateRoot Hash
-	// SealEndTime, in Unix seconds, and SealEndID are the first transfer key that is not sealed.
-	SealEndTime uint64
-	SealEndID   Hash
-	// SealRoot covers the range of expired transfers that the block seals.
-	SealRoot Hash
-}
+type Commit types.Commit
 
 // BeginCommit returns the commit of block without the results of its execution, and with the snapshot of parent.
 func (n *Network) BeginCommit(parent *Commit, block *Block) Commit {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // NetworkThreshold is the threshold that drives the finalized field of units
@@ -11,33 +13,7 @@ import (
 const NetworkThreshold Percent = 33
 
 // Parameters are the protocol constants of one epoch.
-type Parameters struct {
-	// EraRounds is the first round whose block ends the era.
-	EraRounds Round `json:"era_rounds"`
-	// Window is K of rule V5.
-	Window uint32 `json:"window"`
-	// MaxPayloadBytes limits the payload of one block.
-	MaxPayloadBytes uint32 `json:"max_payload_bytes"`
-	// MinimumBalance is the smallest amount that creates an account.
-	MinimumBalance uint64 `json:"minimum_balance"`
-	// LockMinimumBalance keeps MinimumBalance in each account that a transfer created.
-	LockMinimumBalance bool `json:"lock_minimum_balance,omitempty"`
-	// SnapshotInterval is the number of blocks between ledger snapshots.
-	SnapshotInterval Height `json:"snapshot_interval"`
-	// Rules is the rules version of era 0.
-	Rules RulesVersion `json:"rules_version,omitempty"`
-	// TransferFee goes to the treasury for each ordered transfer, from RulesVersion2 on.
-	TransferFee uint64 `json:"transfer_fee,omitempty"`
-	// ExpiryWindowSeconds and ReplayCapacity are zero in a genesis of an earlier release. Use their getters.
-	ExpiryWindowSeconds uint32 `json:"expiry_window_seconds,omitempty"`
-	ReplayCapacity      uint32 `json:"replay_capacity,omitempty"`
-	// ChurnPercent limits the weight that may join, and that may leave, in ChurnPeriodSeconds. Zero means 15.
-	ChurnPercent uint32 `json:"churn_percent,omitempty"`
-	// ChurnPeriodSeconds is the period of that limit. Zero means one day.
-	ChurnPeriodSeconds uint32 `json:"churn_period_seconds,omitempty"`
-	// TrustPeriodSeconds is the time for which a verifier trusts a validator set after it was last current. Zero means 30 days.
-	TrustPeriodSeconds uint32 `json:"trust_period_seconds,omitempty"`
-}
+type Parameters types.Parameters
 
 const (
 	defaultExpiryWindowSeconds = 60

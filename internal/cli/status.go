@@ -59,7 +59,7 @@ func buildStatusOutput(status client.NodeStatus) statusOutput {
 		Reason: status.Reason, ThresholdPercent: status.Threshold, SinceLastFinalMs: status.SinceLastFinal.Milliseconds(), PendingCount: status.PendingCount,
 		ReachableWeight: uint64(status.ReachableWeight), QuorumWeight: uint64(status.QuorumWeight), TotalWeight: uint64(status.TotalWeight),
 		MissingValidators: status.MissingValidators, CatchUp: (*catchUpOutput)(status.CatchUp),
-		SigningRole: status.SigningRole, HasSecondProcess: status.HasSecondProcess, FinalizedTime: status.FinalizedTime,
+		SigningRole: status.SigningRole, HasSecondProcess: status.HasSecondProcess, FinalizedTime: convertBlockTime(status.FinalizedTime),
 		IsArchive: status.IsArchive, PublicKey: status.PublicKey, ChainID: status.ChainID, Version: status.Version,
 	}
 	if status.IsValidator {
@@ -179,4 +179,12 @@ func newStatusCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// convertBlockTime returns the zero time for a block that has none.
+func convertBlockTime(blockTime client.Timestamp) time.Time {
+	if blockTime.IsZero() {
+		return time.Time{}
+	}
+	return blockTime.ToTime()
 }

@@ -2,9 +2,9 @@ package api
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 var (
@@ -15,15 +15,7 @@ var (
 )
 
 // PrunedError reports a read below the node's retention, or in a gap of its blocks.
-type PrunedError struct {
-	// EarliestHeight is the first height after the missing blocks.
-	EarliestHeight chain.Height
-}
-
-// Error names the earliest height that the node holds.
-func (e *PrunedError) Error() string {
-	return fmt.Sprintf("pruned: after the missing blocks, the earliest height on this node is %d", e.EarliestHeight)
-}
+type PrunedError = types.PrunedError
 
 // PartialSearchError is the ErrNotFound of a node that lacks some blocks.
 type PartialSearchError struct {

@@ -3,6 +3,7 @@ package api
 import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // Limits of the read methods.
@@ -99,15 +100,7 @@ func (c *CommitChain) EncodeSignatures() (certificate, summit []byte) {
 }
 
 // Position identifies an entry in the finalized order.
-type Position struct {
-	Height chain.Height
-	Index  uint32
-}
-
-// IsBefore reports whether p precedes other in the finalized order.
-func (p Position) IsBefore(other Position) bool {
-	return p.Height < other.Height || (p.Height == other.Height && p.Index < other.Index)
-}
+type Position = types.Position
 
 // HistoryRequest selects up to Limit entries of Address at or after From.
 type HistoryRequest struct {

@@ -3,8 +3,8 @@ package api
 import (
 	"context"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // MembershipBackend serves the validators and their changes. All methods are safe for concurrent use.
@@ -19,24 +19,7 @@ type MembershipBackend interface {
 }
 
 // ValidatorList is a node's view of the current validators.
-type ValidatorList struct {
-	Epoch chain.Epoch
-	// Validators omits the vacant indexes.
-	Validators  []Validator
-	TotalWeight chain.Weight
-	Rules       chain.RulesVersion
-	// ReadyWeight implements the next rules version, which activates at RequiredWeight.
-	ReadyWeight, RequiredWeight chain.Weight
-}
+type ValidatorList = types.ValidatorList
 
-// Validator describes one validator. The message of that name in membership.proto explains the fields.
-type Validator struct {
-	Index                           chain.ValidatorIndex
-	Name                            string
-	PublicKey                       chain.PublicKey
-	Weight                          chain.Weight
-	Version                         string
-	MaxRules                        chain.RulesVersion
-	IsActive, IsBanned, IsSuspended bool
-	ProposedBlocks, MissedTurns     uint64
-}
+// Validator describes one validator.
+type Validator = types.Validator

@@ -1,10 +1,6 @@
-package client
+package types
 
-import (
-	"time"
-
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
-)
+import "time"
 
 // NodeStatus describes a node's state and, if it is not finalizing, the cause.
 type NodeStatus struct {
@@ -17,7 +13,7 @@ type NodeStatus struct {
 	// ChainID is the hash of the node's genesis.
 	ChainID Hash
 	// PublicKey is the node's key.
-	PublicKey Address
+	PublicKey PublicKey
 	// IsValidator is false on an observer.
 	IsValidator bool
 	// ValidatorIndex is the node's index if IsValidator is set.
@@ -39,8 +35,8 @@ type NodeStatus struct {
 	Threshold Percent
 	// FinalizedHeight is the highest block that is final at Threshold.
 	FinalizedHeight Height
-	// FinalizedTime is the time of that block. It is zero if the block has none.
-	FinalizedTime time.Time
+	// FinalizedTime is the time of that block. It is 0 if the block has none.
+	FinalizedTime Timestamp
 	// EarliestHeight is the height from which the node holds every block.
 	EarliestHeight Height
 	// SinceLastFinal is the time since FinalizedHeight last grew, or since the node started.
@@ -78,7 +74,7 @@ type CatchUpProgress struct {
 // Peer describes another node as one node sees it.
 type Peer struct {
 	// PublicKey is the peer's key.
-	PublicKey Address
+	PublicKey PublicKey
 	// IsValidator is false for an observer.
 	IsValidator bool
 	// ValidatorIndex is the peer's index if IsValidator is set.
@@ -107,17 +103,42 @@ type Peer struct {
 	ReceivedBytes uint64
 }
 
-func exportStatus(status *api.NodeStatus) NodeStatus {
-	return NodeStatus{
-		State: status.State, IsVoting: status.IsVoting || status.State == "voting", Reason: status.Reason, Version: status.Version,
-		ChainID: status.ChainID, PublicKey: status.PublicKey,
-		IsValidator: status.IsValidator, ValidatorIndex: status.ValidatorIndex, IsArchive: status.IsArchive,
-		SigningRole: status.SigningRole, HasSecondProcess: status.HasSecondProcess,
-		Era: status.Era, Round: status.Round, Threshold: status.Threshold,
-		FinalizedHeight: status.FinalizedHeight, FinalizedTime: exportTime(status.FinalizedTime), EarliestHeight: status.EarliestHeight,
-		SinceLastFinal: status.SinceLastFinal, PendingCount: status.PendingCount,
-		ReachableWeight: status.ReachableWeight, QuorumWeight: status.QuorumWeight, TotalWeight: status.TotalWeight,
-		MissingValidators: status.MissingValidators,
-		CatchUp:           (*CatchUpProgress)(status.CatchUp),
-	}
+// ValidatorList is one node's view of the current validators. It has no proof.
+type ValidatorList struct {
+	// Epoch is the node's latest epoch.
+	Epoch Epoch
+	// Validators are in ascending order of index, without the vacant ones.
+	Validators []Validator
+	// TotalWeight is the sum of their weights.
+	TotalWeight Weight
+	// Rules is the current rules version.
+	Rules RulesVersion
+	// ReadyWeight implements the next rules version, which activates at RequiredWeight.
+	ReadyWeight, RequiredWeight Weight
+}
+
+// Validator describes one validator.
+type Validator struct {
+	// Index is its index in the set.
+	Index ValidatorIndex `json:"index"`
+	// Name identifies it across changes of its key.
+	Name string `json:"name"`
+	// PublicKey is its consensus key.
+	PublicKey PublicKey `json:"public_key"`
+	// Weight is its voting weight.
+	Weight Weight `json:"weight"`
+	// Version is the release that it states, or empty.
+	Version string `json:"version"`
+	// MaxRules is the highest rules version of the process that holds its lease, or 0 before its first lease.
+	MaxRules RulesVersion `json:"max_rules_version"`
+	// IsActive is set if it has signed a unit in the last few rounds.
+	IsActive bool `json:"is_active"`
+	// IsBanned is set once the chain has evidence against it.
+	IsBanned bool `json:"is_banned"`
+	// IsSuspended is set while it does not lead, because it has missed turns.
+	IsSuspended bool `json:"is_suspended"`
+	// ProposedBlocks counts its final blocks since the node started.
+	ProposedBlocks uint64 `json:"proposed_blocks"`
+	// MissedTurns counts the rounds since then in which it was the first leader, and has no final block.
+	MissedTurns uint64 `json:"missed_turns"`
 }
