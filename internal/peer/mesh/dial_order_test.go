@@ -47,8 +47,7 @@ func TestAdvertisedMappedWildcardIsNeitherRecordedNorDialed(t *testing.T) {
 	}
 	mesh, err := New(config)
 	testutil.RequireNoError(t, err)
-	local, _ := net.Pipe()
-	mesh.learnAddress(mesh.getPeers()[0], &connection{socket: newSocket(local)}, wildcard)
+	mesh.learnAddress(mesh.getPeers()[0], wildcard, true)
 	if address := mesh.getPeers()[0].address.HostPort; address != registered {
 		t.Errorf("address is %s, expected %s", address, registered)
 	}

@@ -56,6 +56,8 @@ type timing struct {
 	// A host that has waited for an observer slot holds it for at least leaseDuration. It must dial again
 	// within waiterTimeout, which covers maxBackoff and a dial of each validator at retryRate.
 	leaseDuration, waiterTimeout time.Duration
+	// addressInterval is the time between two requests for address records.
+	addressInterval time.Duration
 	// The maintenance goroutine sleeps at least minSleep and at most maxSleep.
 	minSleep, maxSleep time.Duration
 }
@@ -73,7 +75,7 @@ func getDefaultTiming(validatorCount int) timing {
 		probeInterval: max(count*300*time.Millisecond, 2*time.Second), urgentProbeInterval: max(count*10*time.Millisecond, 500*time.Millisecond),
 		probeRate: eventRate{time.Second / 2, 4 * time.Second}, unresponsiveAfter: 2 * time.Second, probeTimeout: 30 * time.Second,
 		rotationInterval: 10 * time.Second, slowRotationInterval: time.Minute, minSleep: 20 * time.Millisecond, maxSleep: time.Second,
-		leaseDuration: 30 * time.Second, waiterTimeout: 20*time.Second + count*250*time.Millisecond,
+		addressInterval: 2 * time.Second, leaseDuration: 30 * time.Second, waiterTimeout: 20*time.Second + count*250*time.Millisecond,
 	}
 }
 
@@ -102,6 +104,7 @@ func (m *Mesh) maintainPeers(now time.Duration, wasSuspended bool) time.Duration
 	defer m.mutex.Unlock()
 	checkTime := min(m.checkPaths(now), m.probeConnections(now, wasSuspended))
 	m.maintainStandbys()
+	m.requestAddresses(now)
 	dials, handshakeTime := m.scheduleHandshakes(now)
 	for _, target := range dials {
 		address, timeout := target.selectDialAddress(), m.timing.dialTimeout+2*m.networkDelay

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -119,18 +120,18 @@ func refuseDials(context.Context, transport.PeerID, string) (net.Conn, error) {
 }
 
 // refuseDialsOf replaces a closed listener at refusedAddress, whose port any process could bind.
-func refuseDialsOf(refusedAddress string) DialFunc {
+func refuseDialsOf(refusedAddresses ...string) DialFunc {
 	return func(ctx context.Context, id transport.PeerID, address string) (net.Conn, error) {
-		if address == refusedAddress {
+		if slices.Contains(refusedAddresses, address) {
 			return nil, errFirewall
 		}
 		return Dial(ctx, id, address)
 	}
 }
 
-// disableProbes also disables the probes that follow a slow connect, which ignore probeInterval.
+// disableProbes also disables the probes that follow a slow connect, which ignore probeInterval, and the requests for addresses.
 func disableProbes(durations *timing) {
-	durations.probeInterval, durations.probeRate.burstTime = time.Hour, -time.Hour
+	durations.probeInterval, durations.probeRate.burstTime, durations.addressInterval = time.Hour, -time.Hour, time.Hour
 }
 
 // setMaxPenalty makes the next penalty of the peer with id last for maxPenalty.

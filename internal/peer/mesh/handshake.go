@@ -16,12 +16,11 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
-	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-const maxHelloSize = 32 + 8 + 2 + genesis.MaxAddressLength
+const maxHelloSize = 32 + 8 + 2 + maxAddressRecordSize
 
 // buildTLSConfig returns the configuration of both ends. The certificate only
 // carries the key: its names, dates and signature are never checked, so the
@@ -129,8 +128,9 @@ func (m *Mesh) authenticateObserver(link *connection, dialer *preamble, leasedSl
 type hello struct {
 	identity transport.Identity
 	session  uint64
-	// address is where the sender accepts connections, or empty.
-	address string
+	// record is the sender's encoded addressRecord, or empty. verifiedRecord is set if that is new and valid.
+	record         string
+	verifiedRecord *addressRecord
 	// generation follows the arbiter's frame once it has taken the connection. It numbers those that it has taken.
 	generation uint64
 }
@@ -139,11 +139,11 @@ type hello struct {
 func (m *Mesh) exchangeHellos(link *connection, isLocalArbiter bool) (hello, error) {
 	m.mutex.Lock()
 	link.localIdentity = m.identity
-	m.mutex.Unlock()
 	sent := hello{identity: link.localIdentity, session: m.session}
 	if !m.isObserver() {
-		sent.address = m.config.Addresses[m.selfIndex].HostPort
+		sent.record = string(m.addressRecords[m.config.Key.GetPublicKey()].appendRecord(nil))
 	}
+	m.mutex.Unlock()
 	// The write does not block, because the socket buffers it until the next read.
 	if _, err := link.tls.Write(sent.encodeFrame()); err != nil {
 		return hello{}, err
@@ -156,12 +156,16 @@ func (m *Mesh) exchangeHellos(link *connection, isLocalArbiter bool) (hello, err
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
 	link.remoteIdentity, link.remoteSession = received.identity, received.session
-	return received, nil
+	records, err := m.verifyAddressRecords([]byte(received.record))
+	if len(records) != 0 {
+		received.verifiedRecord = records[0]
+	}
+	return received, err
 }
 
 func (h hello) encodeFrame() []byte {
 	body := binary.BigEndian.AppendUint64(slices.Concat(h.identity.HomeID[:], h.identity.Token[:]), h.session)
-	body = codec.AppendPrefixed(body, []byte(h.address))
+	body = codec.AppendPrefixed(body, []byte(h.record))
 	return append(appendFrameHeader(nil, frameHello, len(body)), body...)
 }
 
@@ -181,6 +185,6 @@ func readHello(source io.Reader) (hello, error) {
 	var received hello
 	reader.ReadInto(received.identity.HomeID[:])
 	reader.ReadInto(received.identity.Token[:])
-	received.session, received.address = reader.ReadUint64(), string(reader.ReadPrefixed(genesis.MaxAddressLength))
+	received.session, received.record = reader.ReadUint64(), string(reader.ReadPrefixed(maxAddressRecordSize))
 	return received, reader.Finish()
 }

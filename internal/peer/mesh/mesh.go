@@ -16,6 +16,7 @@
 //     peer's budget, and Receive takes the messages of all peers in turn.
 //  5. dialer.go: one goroutine detects dead paths (liveness.go) and starts
 //     dials and inbound handshakes at limited rates (pacing.go).
+//  6. addresses.go: signed records tell each node where the validators are.
 //
 // Lock order: Mesh.mutex, then outbox.mutex or Inbox.mutex or memoryPool.mutex.
 package mesh
@@ -68,6 +69,8 @@ type Config struct {
 	LookupHost LookupFunc
 	// Addresses holds one entry per validator. The node advertises its own entry.
 	Addresses []Address
+	// Version is the release that this validator states to its peers.
+	Version string
 	// FindAddress returns the address of a validator whose key is new in the argument of SetNetwork.
 	FindAddress func(network *chain.Network, validator chain.ValidatorIndex) Address
 	// EncodeEpochs returns the message that leads a node from an earlier epoch toward the current one.
@@ -140,6 +143,7 @@ type Mesh struct {
 	networkDelay time.Duration
 	leaseQueue   leaseQueue
 	pacingState
+	addressState
 }
 
 var _ transport.Connections = (*Mesh)(nil)
@@ -176,8 +180,10 @@ func newMesh(config Config, versions versionRange) (*Mesh, error) {
 		maintenanceSignal: make(chan struct{}, 1), pacingState: newPacingState(generateUint64()),
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
+	m.addressRecords, m.addressPeerIndex = map[chain.PublicKey]*addressRecord{}, int(generateUint64()%chain.MaxValidators)
 	if index, found := validators.FindIndex(config.Key.GetPublicKey()); found {
 		m.selfIndex, m.config.Upstreams = uint16(index), nil
+		m.signOwnRecord(uint64(m.startTime.UnixMilli()))
 	} else {
 		if err := config.validateUpstreams(); err != nil {
 			return nil, err

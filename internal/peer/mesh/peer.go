@@ -17,7 +17,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -58,6 +57,8 @@ type peerState struct {
 	// key never changes in a validator.
 	key     chain.PublicKey
 	address Address
+	// nextAddressResponse is the time from which the peer may get the address records again.
+	nextAddressResponse time.Duration
 	// leaseHolder is the process that the validator's signing lease names.
 	leaseHolder transport.Identity
 	// source is the IP address of the last connection.
@@ -164,6 +165,9 @@ type connection struct {
 	grantSignal chan struct{}
 	admitted    time.Duration
 
+	// awaitsAddresses is set from a request for address records to its response. Mesh.mutex guards it.
+	awaitsAddresses bool
+
 	livenessState
 	sendState
 }
@@ -241,7 +245,12 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 	if link.isOutbound {
 		target.dialError = nil
 	}
-	m.learnAddress(target, link, received.address)
+	if record := received.verifiedRecord; record != nil && target.isValidator && record.key == target.key {
+		m.storeAddressRecord(record)
+	}
+	if record := m.addressRecords[target.key]; record != nil {
+		m.learnAddress(target, record.address, target.source.IsLoopback())
+	}
 	if link.standbyOf != nil {
 		m.sendRole(link, roleIsStandby)
 		sendSignal(m.maintenanceSignal)
@@ -278,21 +287,6 @@ func (p *peerState) findRefusal(now time.Duration) refusal {
 		return refusalPenalized
 	}
 	return 0
-}
-
-// learnAddress records the address in a validator's hello. The caller holds m.mutex.
-func (m *Mesh) learnAddress(target *peer, link *connection, address string) {
-	if !target.isValidator || target.address.IsPinned || address == target.address.HostPort || genesis.ValidateAddress(address) != nil {
-		return
-	}
-	// A remote validator must not direct this node's dials at its own host or link.
-	if isWildcardAddress(address) || (IsLocalAddress(address) && !link.socket.getSource().IsLoopback()) {
-		return
-	}
-	target.address.HostPort = address
-	if m.config.OnAddress != nil {
-		m.config.OnAddress(chain.ValidatorIndex(target.id), address)
-	}
 }
 
 // isWildcardAddress reports whether the host of address is an unspecified IP address, a dial of which leads to this host.

@@ -204,6 +204,13 @@ func (r *frameReader) deliverMessage(lane transport.Lane, inbox *Inbox, message 
 		}
 		entry.data = *message.reservation.buffer.Load()
 	}
+	if kind := entry.data[0]; kind == transport.KindAddressRequest || kind == transport.KindAddressRecords {
+		defer entry.pool.releaseBytes(len(entry.data))
+		if err := r.mesh.handleAddressMessage(r.link, entry.data); err != nil {
+			r.mesh.Penalize(r.link.peer.id, err)
+		}
+		return
+	}
 	if isCatchUpRequest(entry.data) {
 		inbox = r.mesh.Requests
 	}

@@ -263,7 +263,7 @@ func FuzzReadFrames(f *testing.F) {
 
 func FuzzDecodeHandshake(f *testing.F) {
 	f.Add((&preamble{dialer: 1}).encodePreamble())
-	f.Add(hello{generation: 1, address: "host:1"}.encodeFrame())
+	f.Add(hello{generation: 1, record: "host:1"}.encodeFrame())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, reason := decodePreamble(encoded, supportedVersions); reason == 0 && !bytes.Equal(decoded.encodePreamble(), encoded) {
 			t.Fatalf("preamble %x is encoded as %x", encoded, decoded.encodePreamble())
