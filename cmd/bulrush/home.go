@@ -40,7 +40,7 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "init --home DIR --genesis FILE [--key FILE]", Short: "Create a node's home directory", Args: cobra.NoArgs,
 		Long: "Copies the genesis into DIR, writes config.toml and creates the signing state. The node is a validator if its\n" +
-			"key is in the genesis, and otherwise an observer. A key or configuration that DIR already holds is kept.",
+			"key is in the current validator set, and otherwise an observer. A key or configuration that DIR already holds is kept.",
 	}
 	directory := addHomeFlag(command)
 	genesisPath := addRequiredFlag(command, "genesis", "the network's genesis.json, with accounts.bin beside it")
@@ -71,7 +71,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		role := "an observer, because its key is not in the genesis"
+		role := "an observer, because its key is not in the genesis. It validates once a change adds the key"
 		if index, found := network.Validators.FindIndex(publicKey); found {
 			role = "validator " + document.Validators[index].Name
 		}

@@ -33,7 +33,7 @@ var allowedImports = map[string][]string{
 		"proto", "chain", "crypto", "storage/fileio", "payments/proof", "payments/transfer", "rpc/api", "rpc/convert",
 	},
 	"cli": {
-		"client", "chain", "crypto", "storage/fileio", "payments/proof", "rpc/api", "node/config", "node/home", "traffic",
+		"client", "chain", "crypto", "storage/fileio", "payments/proof", "payments/transfer", "rpc/api", "node/config", "node/home", "traffic",
 	},
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
@@ -47,6 +48,7 @@ func newParentCommand(use, short string, children ...*cobra.Command) *cobra.Comm
 type governedChain struct {
 	ctx     context.Context
 	client  *client.Client
+	trusted *client.Network
 	name    string
 	history *membership.History
 	latest  *client.EpochInfo
@@ -61,7 +63,7 @@ func (i *invocation) runWithChain(action func(context.Context, *governedChain) e
 		if err != nil {
 			return err
 		}
-		governed := &governedChain{ctx: ctx, client: connected, name: document.ChainName, history: membership.NewHistory(membership.GetState(network), sigverify.New())}
+		governed := &governedChain{ctx: ctx, client: connected, trusted: trusted, name: document.ChainName, history: membership.NewHistory(membership.GetState(network), sigverify.New())}
 		if err := governed.updateHistory(); err != nil {
 			return err
 		}
@@ -113,7 +115,7 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 		// A refusal as replayed may be about this very change, so the history is read after it.
 		updateErr := governed.updateHistory()
 		if epoch := governed.findChange(id); epoch != nil {
-			return i.printChange(file.ChainID, &file.Change, epoch)
+			return errors.Join(i.printChange(file.ChainID, &file.Change, epoch), i.waitForSpends(governed, &file.Change, epoch))
 		} else if errors.As(submitErr, new(*client.ChangeRefusal)) && updateErr == nil {
 			return submitErr
 		} else if err := errors.Join(submitErr, updateErr); err != nil && ctx.Err() == nil {
@@ -126,6 +128,22 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 	}
 	return errors.Join(fmt.Errorf("change %s has not taken effect yet, but can until %s; submitting it again is safe: %w",
 		id, membership.FormatSeconds(file.ExpiresAt), context.Cause(ctx)), lastErr)
+}
+
+// waitForSpends prints the result of each transfer from the treasury that change, which began epoch, has approved.
+func (i *invocation) waitForSpends(governed *governedChain, change *membership.Change, epoch *chain.Network) (err error) {
+	var spends []client.Transfer
+	for _, spend := range transfer.BuildSpends(membership.GetState(epoch)) {
+		if slices.ContainsFunc(change.Actions, func(action membership.Action) bool {
+			return action.Recipient == spend.Recipient && action.Amount == spend.Amount
+		}) {
+			spends = append(spends, client.Transfer(spend))
+		}
+	}
+	for _, result := range governed.client.SubmitMany(governed.ctx, spends, client.SubmitOptions{}) {
+		err = errors.Join(err, i.printResult(result, buildTransferOutput(governed.trusted, result)))
+	}
+	return err
 }
 
 func newSignCommand() *cobra.Command {

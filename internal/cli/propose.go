@@ -14,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
 // actionParser turns the value of one flag into an action.
@@ -144,6 +145,9 @@ func newProposeCommand() *cobra.Command {
 			if err == nil && !*allowsHeavyValidator {
 				err = checkNoNewHeavyValidator(governed.getState(), next)
 			}
+			if err == nil && len(next.Spends) != 0 {
+				err = checkTreasury(governed, next)
+			}
 			if err == nil {
 				err = file.createFile(*outputPath)
 			}
@@ -172,6 +176,23 @@ func previewChange(state *membership.State, change membership.Change) (*membersh
 	return state.Apply([]*membership.Change{&change}, membership.Context{
 		Time: 1000 * chain.Timestamp(change.ExpiresAt), Banned: make([]bool, count), Active: slices.Repeat([]bool{true}, count),
 	})
+}
+
+// checkTreasury fails if the treasury could not pay the spends of next now, or if their chain halts first.
+func checkTreasury(governed *governedChain, next *membership.State) error {
+	if next.Network.IsHalted {
+		return errors.New("a spend executes after its change, so --halt needs a later change")
+	}
+	treasury, err := governed.client.GetAccount(governed.ctx, transfer.TreasuryAddress)
+	remaining := treasury.Balance
+	for index := 0; index < len(next.Spends) && err == nil; index++ {
+		cost := next.Spends[index].Amount + next.Network.Parameters.TransferFee
+		if cost > remaining {
+			return fmt.Errorf("the treasury holds %d, which does not cover the amounts and their fees", treasury.Balance)
+		}
+		remaining -= cost
+	}
+	return err
 }
 
 func checkNoNewHeavyValidator(previous, next *membership.State) error {

@@ -187,7 +187,9 @@ func (n *node) getSnapshot() *snapshot {
 // inspectNode serves the status page. It returns no units if the loop does not respond.
 func (n *node) inspectNode() statuspage.Inspection {
 	inspection := statuspage.Inspection{Status: n.GetStatus(), HasFinalTime: n.events.hasFinalTime()}
-	for _, view := range n.getSnapshot().validators {
+	current := n.getSnapshot()
+	inspection.Network, inspection.Details = current.network, n.ListValidators().Validators
+	for _, view := range current.validators {
 		inspection.Validators = append(inspection.Validators, view.ValidatorView)
 	}
 	reply := make(chan []consensus.UnitView, 1)

@@ -226,6 +226,16 @@ func (n *node) collectPeers(w *metricWriter) {
 		writeMetric(w, "peer_paused_seconds_total", "Time for which reading from the peer was paused.", peer.PausedTime.Seconds(), labels...)
 	}
 	current := n.getSnapshot()
+	for _, validator := range n.ListValidators().Validators {
+		labels := []string{"validator", validator.Name}
+		writeFlag(w, "validator_info", "1, with the validator's release as a label.", true, "validator", validator.Name, "version", validator.Version)
+		writeMetric(w, "validator_weight", "Voting weight of the validator.", uint64(validator.Weight), labels...)
+		writeMetric(w, "validator_max_rules_version", "Highest rules version of the process that holds the validator's lease.", uint64(validator.MaxRules), labels...)
+		writeFlag(w, "validator_banned", "1 if the chain has banned the validator.", validator.IsBanned, labels...)
+		writeFlag(w, "validator_suspended", "1 if the validator does not lead, because it has missed turns.", validator.IsSuspended, labels...)
+		writeMetric(w, "validator_proposed_blocks_total", "Final blocks that the validator has proposed.", validator.ProposedBlocks, labels...)
+		writeMetric(w, "validator_missed_turns_total", "Rounds in which the validator was the first leader, and has no final block.", validator.MissedTurns, labels...)
+	}
 	for index, view := range current.validators {
 		labels := []string{"validator", getMember(current.network, chain.ValidatorIndex(index)).Name}
 		if current.network.Validators.IsVacant(chain.ValidatorIndex(index)) {

@@ -104,6 +104,7 @@ type node struct {
 	rpcHandler    *rpc.Handler
 	workers       *workerSet
 	profiler      *stageProfiler
+	turns         *turnCounter
 	events        eventLog
 	inspector     inspector
 	// statusCommit is the last commit whose time a status has named.
@@ -190,7 +191,7 @@ func (n *node) openComponents(ctx context.Context) error {
 		return fmt.Errorf("api.listen_address: %w", err)
 	}
 	n.closeListenerAtExit(apiListener)
-	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.addressBook.runSaver)
+	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.runSpendSubmitter, n.addressBook.runSaver)
 	apiServer, err := n.newAPIServer()
 	if err != nil {
 		return err
@@ -205,7 +206,7 @@ func (n *node) openMesh() (err error) {
 	}
 	meshConfig := mesh.Config{
 		Network: n.home.Network, Key: n.home.Key, Addresses: n.addressBook.initialAddresses, OnAddress: n.addressBook.recordAddress,
-		FindAddress:  n.addressBook.findAddress,
+		FindAddress: n.addressBook.findAddress, Version: GetVersion(),
 		EncodeEpochs: func(earlier chain.Epoch) []byte { return replica.EncodeEpochs(n.home.Epochs, earlier) },
 		MaxObservers: n.home.Config.Peers.MaxObservers, ComputeResponseAllowance: catchup.ComputeResponseAllowance, Logger: n.logger,
 		ReservedObservers: n.home.Config.Peers.ReservedObservers,
@@ -281,7 +282,8 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.events.roleListener = n.roleListener
 	n.events.getCore = func() *consensus.Core { return n.replica.GetCore() }
 	n.mesh.SetUrgent(true)
-	replicaConfig := state.buildReplicaConfig(n.store, wrappedApplication, peerTransport, n.logger)
+	n.turns = newTurnCounter(wrappedApplication, network, n.store.GetLatestCheckpoint())
+	replicaConfig := state.buildReplicaConfig(n.store, n.turns, peerTransport, n.logger)
 	replicaConfig.Listener, replicaConfig.Profiler, replicaConfig.Reads = &n.events, n.profiler, n.payments
 	replicaConfig.Connections, replicaConfig.TakesOver, replicaConfig.IsRebuilding = n.mesh, n.takesOver, n.rebuild != nil
 	replicaConfig.HasUpstreams = !n.isValidator && len(settings.Peers.Upstreams) != 0

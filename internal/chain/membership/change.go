@@ -19,7 +19,7 @@ const (
 	// MaxChangesSize limits the output of EncodeChanges. An adoption that chain.MaxValidators have signed fits.
 	MaxChangesSize = chain.MaxBlockChangesSize
 	// MaxSpendAmount is the highest amount of a transfer.
-	MaxSpendAmount = 1<<63 - 1
+	MaxSpendAmount = 1<<53 - 1
 
 	minActionSize = 11
 )

@@ -134,6 +134,12 @@ func (l *Ledger) findBatchAccounts(found []TransferAccounts, transfers []*transf
 		if accounts := &found[position]; accounts.SenderIndex != NoAccount {
 			accounts.SenderSpendable = l.getSpendable(&transfers[position].Sender, accounts.SenderIndex, senders[position].balance)
 		}
+		// To a pool, the treasury has its whole balance, but is no sender of a transfer that governance has not approved.
+		if accounts, searched := &found[position], transfers[position]; searched.Sender == transfer.TreasuryAddress {
+			if accounts.SenderSpendable = senders[position].balance; !searched.IsApprovedSpend(l.config.Network.GetLatest()) {
+				accounts.SenderIndex = NoAccount
+			}
+		}
 	}
 	return nil
 }

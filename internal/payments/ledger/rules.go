@@ -92,6 +92,12 @@ func (v *blockView) applyEntry(number int, entry *Entry) transfer.Outcome {
 		return Dropped
 	}
 	spendable, fee := v.getSpendable(senderPosition, &entry.Sender), v.parameters.TransferFee
+	if entry.Sender == transfer.TreasuryAddress {
+		if !entry.IsApprovedSpend(v.network) {
+			return Dropped
+		}
+		spendable = v.changes.records[senderPosition].balance
+	}
 	// An unfunded transfer must pay for its slot in the replay set.
 	if spendable < fee || (fee == 0 && spendable < entry.Amount) {
 		return Dropped
@@ -127,7 +133,7 @@ func (v *blockView) decideOutcome(number int, entry *Entry, spendable uint64) (_
 // applyNonceEntry executes the entry with number under rules version 0 or 1.
 func (v *blockView) applyNonceEntry(number int, entry *Entry) transfer.Outcome {
 	senderPosition := v.getPosition(2*number, &entry.Sender)
-	if !entry.HasNonce() || senderPosition == noPosition || v.rules >= chain.RulesVersion1 && sigverify.IsSmallOrder(entry.Sender) {
+	if !entry.HasNonce() || senderPosition == noPosition || entry.Sender == transfer.TreasuryAddress || v.rules >= chain.RulesVersion1 && sigverify.IsSmallOrder(entry.Sender) {
 		return Dropped
 	}
 	if entry.Nonce != v.changes.records[senderPosition].counter {

@@ -111,7 +111,8 @@ func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 	result.replay.Reset(l.table.replaySet, ancestorChanges)
 	view := blockView{
 		viewMemory: &l.viewMemory, ledger: l, rules: block.Rules, parameters: l.config.Network.GetParametersAt(block.Height),
-		time: block.Time, sealEnd: transfer.GetSealEnd(&parent),
+		network: l.config.Network.GetLatest().FindByHeight(block.Height),
+		time:    block.Time, sealEnd: transfer.GetSealEnd(&parent),
 		ancestors: l.speculated, changes: &result.changes, replay: &result.replay,
 	}
 	outcomes, err := view.applyPayload(payload)

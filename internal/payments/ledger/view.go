@@ -24,8 +24,10 @@ type viewMemory struct {
 // the table. It belongs to the goroutine that changes the table.
 type blockView struct {
 	*viewMemory
-	ledger     *Ledger
-	rules      chain.RulesVersion
+	ledger *Ledger
+	rules  chain.RulesVersion
+	// network is the block's epoch, and parameters are its parameters.
+	network    *chain.Network
 	parameters *chain.Parameters
 	ancestors  []*blockResult
 	changes    *changeSet

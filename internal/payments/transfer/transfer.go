@@ -104,7 +104,11 @@ func (t *Transfer) GetSignatureCheck(id chain.Hash) chain.SignatureCheck {
 func (t *Transfer) FillSignatureCheck(id chain.Hash, message *SigningMessage) chain.SignatureCheck {
 	message[0] = chain.DomainTransferSignature
 	copy(message[1:], id[:])
-	return chain.SignatureCheck{Key: &t.Sender, Message: message[:], Signature: &t.Signature}
+	key := &t.Sender
+	if *key == TreasuryAddress {
+		key = &spendPublicKey
+	}
+	return chain.SignatureCheck{Key: key, Message: message[:], Signature: &t.Signature}
 }
 
 // IsInRange reports whether every number is within its limit. A transfer that is out of range cannot enter a block.

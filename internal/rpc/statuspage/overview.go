@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -35,6 +36,7 @@ var stateOrder = []validatorState{stateEquivocator, stateBanned, stateLate, stat
 type overviewPage struct {
 	ChainName, NodeName string
 	Time                string
+	Epoch               chain.Epoch
 	Status              api.NodeStatus
 	SinceLastFinal      time.Duration
 	HasFinalTime        bool
@@ -58,6 +60,7 @@ type validatorRow struct {
 	State      validatorState
 	Connection string
 	IsSelf     bool
+	Details    api.Validator
 }
 
 type evidenceRow struct {
@@ -66,17 +69,18 @@ type evidenceRow struct {
 }
 
 func (h *handler) buildOverview(ctx context.Context, inspection *Inspection) overviewPage {
-	status, views, units := inspection.Status, inspection.Validators, inspection.Units
+	status, network, units := inspection.Status, inspection.Network, inspection.Units
 	page := overviewPage{
 		ChainName: h.Genesis.ChainName, NodeName: "observer", Time: time.Now().UTC().Format(time.DateTime), Status: status,
 		SinceLastFinal: status.SinceLastFinal.Round(100 * time.Millisecond), HasFinalTime: inspection.HasFinalTime,
 		MaxThreshold: chain.MaxThreshold,
-		Blocks:       h.listBlocks(ctx), Validators: h.listValidators(&status, views), StateCounts: map[validatorState]int{},
+		Blocks:       h.listBlocks(ctx, network), Validators: h.listValidators(inspection), Epoch: network.Epoch, StateCounts: map[validatorState]int{},
 	}
 	if status.IsValidator {
-		page.NodeName = h.Genesis.Validators[status.ValidatorIndex].Name
+		page.NodeName = getName(network, status.ValidatorIndex)
 	}
 	page.Picture = layOutPicture(page.Validators, units)
+	page.Validators = slices.DeleteFunc(page.Validators, func(row validatorRow) bool { return row.Weight == 0 })
 	slices.SortStableFunc(page.Validators, func(first, second validatorRow) int {
 		return cmp.Compare(slices.Index(stateOrder, first.State), slices.Index(stateOrder, second.State))
 	})
@@ -84,33 +88,46 @@ func (h *handler) buildOverview(ctx context.Context, inspection *Inspection) ove
 		page.StateCounts[row.State]++
 	}
 	for _, evidence := range h.Backend.ListEvidence() {
-		page.Evidence = append(page.Evidence, evidenceRow{evidence, h.Genesis.Validators[evidence.GetValidator()].Name})
+		page.Evidence = append(page.Evidence, evidenceRow{evidence, getName(network.FindByEra(evidence.GetEra()), evidence.GetValidator())})
 	}
 	return page
 }
 
+func getName(network *chain.Network, index chain.ValidatorIndex) string {
+	if members := membership.GetState(network).Members; int(index) < len(members) {
+		return members[index].Name
+	}
+	return ""
+}
+
 // listBlocks returns the latest blocks that the node can read, newest first.
-func (h *handler) listBlocks(ctx context.Context) (rows []blockRow) {
+func (h *handler) listBlocks(ctx context.Context, network *chain.Network) (rows []blockRow) {
 	for height := h.Backend.GetFinalHeight(lowestThreshold); height > 0 && len(rows) < blockCount; height-- {
 		block, err := h.Backend.ReadBlockHeader(ctx, height, lowestThreshold)
 		if err != nil {
 			break
 		}
-		rows = append(rows, blockRow{block, h.Genesis.Validators[block.Proposer].Name})
+		rows = append(rows, blockRow{block, getName(network.GetLatest().FindByEra(block.Era), block.Proposer)})
 	}
 	return rows
 }
 
 // listValidators returns one row per validator, by index.
-func (h *handler) listValidators(status *api.NodeStatus, views []consensus.ValidatorView) []validatorRow {
-	rows := make([]validatorRow, len(views))
-	for index, view := range views {
-		validator := &h.Genesis.Validators[index]
+func (h *handler) listValidators(inspection *Inspection) []validatorRow {
+	status, rows := &inspection.Status, make([]validatorRow, len(inspection.Validators))
+	for index, view := range inspection.Validators {
+		validator := &membership.GetState(inspection.Network).Members[index]
 		rows[index] = validatorRow{ValidatorView: view, Name: validator.Name, Weight: validator.Weight, State: classifyValidator(status, view)}
+	}
+	// The other sources can be of a later epoch, with more indexes.
+	for _, details := range inspection.Details {
+		if int(details.Index) < len(rows) {
+			rows[details.Index].Details = details
+		}
 	}
 	// Activity is measured in rounds, which do not advance without a quorum.
 	for _, index := range status.MissingValidators {
-		if status.IsValidator && status.ReachableWeight < status.QuorumWeight && rows[index].State == stateLive {
+		if int(index) < len(rows) && status.IsValidator && status.ReachableWeight < status.QuorumWeight && rows[index].State == stateLive {
 			rows[index].State = stateLate
 		}
 	}
@@ -119,7 +136,7 @@ func (h *handler) listValidators(status *api.NodeStatus, views []consensus.Valid
 		rows[status.ValidatorIndex].IsSelf = true
 	}
 	for _, peer := range h.Backend.ListPeers() {
-		if !peer.IsValidator {
+		if !peer.IsValidator || int(peer.ValidatorIndex) >= len(rows) {
 			continue
 		}
 		row := &rows[peer.ValidatorIndex]

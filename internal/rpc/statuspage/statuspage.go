@@ -56,7 +56,10 @@ type Inspection struct {
 	Status api.NodeStatus
 	// HasFinalTime is set if the node saw its last block become final, Status.SinceLastFinal ago.
 	HasFinalTime bool
-	Validators   []consensus.ValidatorView
+	// Network is the epoch of Validators, which has an entry for each index.
+	Network    *chain.Network
+	Validators []consensus.ValidatorView
+	Details    []api.Validator
 	// Units are those of the last RoundCount rounds.
 	Units []consensus.UnitView
 }

@@ -3,7 +3,6 @@ package statuspage
 import (
 	"context"
 	"flag"
-	"fmt"
 	"image/png"
 	"net/http"
 	"net/http/httptest"
@@ -12,16 +11,19 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/types"
 )
 
@@ -113,16 +115,23 @@ func (f *fakeNode) inspectDAG() (views []consensus.ValidatorView, units []consen
 	return views, append(units, consensus.UnitView{Creator: 2, Sequence: 9, Round: 20, Phase: chain.PhaseConfirmation, IsFork: true, Citations: make([]dag.Entry, f.validatorCount)})
 }
 
+func (f *fakeNode) buildInspection() Inspection {
+	views, units := f.inspectDAG()
+	network, _ := testkit.NewNetwork(slices.Repeat([]chain.Weight{1}, f.validatorCount), chain.GetDefaultParameters())
+	membership.NewGenesisState(network, nil, membership.Governance{})
+	details := []api.Validator{{Index: 1, Version: "<v1>", ProposedBlocks: 17, MissedTurns: 5}}
+	return Inspection{Status: f.GetStatus(), Network: network, Validators: views, Details: details, Units: units}
+}
+
+func TestOverviewShowsVersionsAndTurns(t *testing.T) {
+	page := sendRequest(newRoutes(&fakeNode{validatorCount: 7}), http.MethodGet, "/").Body.String()
+	requireSubstrings(t, page, "<td>&lt;v1&gt;</td><td>17</td><td>5</td>")
+}
+
 func newRoutes(node *fakeNode) *http.ServeMux {
 	document := &genesis.Document{ChainName: "testnet"}
-	for index := range node.validatorCount {
-		document.Validators = append(document.Validators, genesis.Validator{Name: fmt.Sprint("validator-", index), Weight: 1})
-	}
 	routes := http.NewServeMux()
-	AddRoutes(routes, Config{Backend: node, Genesis: document, Inspect: func() Inspection {
-		views, units := node.inspectDAG()
-		return Inspection{Status: node.GetStatus(), Validators: views, Units: units}
-	}})
+	AddRoutes(routes, Config{Backend: node, Genesis: document, Inspect: node.buildInspection})
 	return routes
 }
 
@@ -289,9 +298,8 @@ func (nodeWithLostPeer) ListPeers() []api.Peer {
 func TestObserverShowsNoUnreachableValidatorAsLive(t *testing.T) {
 	node := &fakeNode{validatorCount: 7, editStatus: func(status *api.NodeStatus) { status.State, status.IsValidator = "observing", false }}
 	requireSubstrings(t, sendRequest(newRoutes(node), http.MethodGet, "/").Body.String(), "<td>not known</td>")
-	views, _ := node.inspectDAG()
-	pages := &handler{Config: Config{Backend: nodeWithLostPeer{node}, Genesis: &genesis.Document{Validators: make([]genesis.Validator, len(views))}}}
-	if rows := pages.listValidators(new(node.GetStatus()), views); rows[4].State != stateUnknown || rows[5].State != stateLive {
+	pages := &handler{Config: Config{Backend: nodeWithLostPeer{node}}}
+	if rows := pages.listValidators(new(node.buildInspection())); rows[4].State != stateUnknown || rows[5].State != stateLive {
 		t.Errorf("validators 4 and 5 are %s and %s, expected unknown and live", rows[4].State, rows[5].State)
 	}
 }
