@@ -42,7 +42,7 @@ const (
 	// KindEpochs is that of the only message that a transport may deliver without authentication.
 	KindEpochs = 250
 	// KindAddressRequest and KindAddressRecords belong to the transport, which does not deliver them.
-	KindAddressRequest, KindAddressRecords = 251, 252
+	KindAddressRequest, KindAddressRecords = 248, 249
 )
 
 // Transport sends messages without blocking. It may lose messages, for example
