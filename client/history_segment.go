@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,7 +37,7 @@ func queryArchives[T any](ctx context.Context, c *Client, call nodeCall[T]) (T, 
 }
 
 // segmentReader downloads the entries of address between two proved states. It takes all of them
-// from one URL, so that a wrong count shows which one is faulty.
+// from one URL, so that a wrong count shows which one is faulty, unless that archive reports a gap.
 type segmentReader struct {
 	client         *Client
 	address        Address
@@ -45,6 +46,10 @@ type segmentReader struct {
 	onProgress     func()
 	// archiveCount counts the nodes that have served a first page and have further ones.
 	archiveCount atomic.Int64
+
+	mutex sync.Mutex
+	// partialEntries holds the verified entries of the archives that have gaps.
+	partialEntries map[api.Position]api.HistoryEntry
 }
 
 func (r *segmentReader) readEntries(ctx context.Context) ([]api.HistoryEntry, error) {
@@ -62,7 +67,7 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 	checks.SetLimit(2)
 	var err, gapErr error
 	for from := (&api.Position{Height: r.earlier.Height + 1}); from != nil && err == nil; {
-		if len(pages) == 1 {
+		if len(pages) == 1 && gapErr == nil {
 			hedgeDelay := defaultStragglerTimeout + time.Duration(expectedCount)*hedgeDelayPerEntry
 			_ = waitForDuration(ctx, time.Duration(r.archiveCount.Add(1)-1)*hedgeDelay) // The next call reports the end of ctx.
 		}
@@ -70,9 +75,10 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 		start := *from
 		page, from, err = r.fetchPage(ctx, target, start)
 		// The count shows whether a gap of the archive hides an entry.
-		if pruned, isPruned := errors.AsType[*PrunedError](convert.DecodeError(err)); isPruned && !r.client.skipProofs &&
-			start.Height < pruned.EarliestHeight && pruned.EarliestHeight <= r.later.Height {
-			from, gapErr, err = &api.Position{Height: pruned.EarliestHeight}, err, nil
+		if pruned, isPruned := errors.AsType[*PrunedError](convert.DecodeError(err)); isPruned && !r.client.skipProofs && start.Height < pruned.EarliestHeight {
+			if gapErr, err = err, nil; pruned.EarliestHeight <= r.later.Height {
+				from = &api.Position{Height: pruned.EarliestHeight}
+			}
 		}
 		if pages = append(pages, page); r.client.skipProofs {
 			r.onProgress()
@@ -91,9 +97,26 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 		return entries, nil
 	}
 	if entryCount < expectedCount && gapErr != nil {
-		return nil, gapErr
+		if entries = r.mergePartialEntries(entries); uint64(len(entries)) < expectedCount {
+			return nil, gapErr
+		}
 	}
 	return entries, proof.VerifyHistoryPositions(r.earlier, r.later, entries)
+}
+
+// mergePartialEntries adds entries to partialEntries and returns all of those in order.
+func (r *segmentReader) mergePartialEntries(entries []api.HistoryEntry) []api.HistoryEntry {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.partialEntries == nil {
+		r.partialEntries = map[api.Position]api.HistoryEntry{}
+	}
+	for _, entry := range entries {
+		r.partialEntries[entry.Position] = entry
+	}
+	return slices.SortedFunc(maps.Values(r.partialEntries), func(a, b api.HistoryEntry) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Index, b.Index))
+	})
 }
 
 // fetchPage returns the entries that a count includes, or all if proofs are skipped, and the start of the next page.

@@ -305,6 +305,30 @@ func TestGapOfAnArchiveFailsOnlyTheHistoriesThatItAffects(t *testing.T) {
 	})
 }
 
+func TestHistorySpansArchivesWithDifferentGaps(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChain(t, 0)
+		for amount := range uint64(3) {
+			ledger.Order(ledger.SignTransfer(1, 9, amount+1))
+		}
+		complete, _ := startClient(t, ledger, Config{}, ledger)
+		expected, err := collectHistory(t.Context(), complete, HistoryRange{Address: getTestAddress(1)})
+		if err != nil || len(expected) != 3 {
+			t.Fatalf("the history has %d entries with error %v, expected 3", len(expected), err)
+		}
+		spanning, _ := startClient(t, ledger, Config{}, gapBackend{ledger, 1}, gapBackend{ledger, 3})
+		if entries, err := collectHistory(t.Context(), spanning, HistoryRange{Address: getTestAddress(1)}); err != nil || !reflect.DeepEqual(entries, expected) {
+			t.Errorf("the history is %+v with error %v, expected %+v", entries, err, expected)
+		}
+		// An entry that two archives return counts once.
+		lacking, _ := startClient(t, ledger, Config{}, gapBackend{ledger, 2}, gapBackend{ledger, 2})
+		_, err = collectHistory(t.Context(), lacking, HistoryRange{Address: getTestAddress(1)})
+		if _, isPruned := errors.AsType[*PrunedError](err); !isPruned {
+			t.Errorf("the error is %v, expected a gap at height 2", err)
+		}
+	})
+}
+
 // validatorBackend refuses histories after delay.
 type validatorBackend struct{ slowReadBackend }
 
