@@ -93,6 +93,7 @@ func newAttackCommand() *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the scenario")
 	flags.StringArrayVar(&config.Behaviors, "behavior", nil, "one of "+strings.Join(attack.ListBehaviors(), ", "))
 	flags.StringToStringVar(&config.Options, "option", nil, "key=value setting of the behaviors")
+	flags.IntVar(&config.AttackCount, "attack-count", 0, "number of keys with which to attack; 0 means all")
 	flags.IntSliceVar(&config.GroupMembers, "group-member", nil, "index of a colluding validator")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config.Input, config.Output = command.InOrStdin(), command.OutOrStdout()

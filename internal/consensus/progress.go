@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/leases"
 	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 )
 
@@ -142,7 +143,9 @@ func (c *Core) hasNothingToOrder() bool {
 // isEraEndAwaited reports whether the next era brings a lease, or the rules under which transfers are ordered.
 func (c *Core) isEraEndAwaited() bool {
 	tally := cmp.Or(c.head, c.graph.Genesis).Leases
-	return c.config.Start.Rules < chain.RulesVersion2 || !tally.IsEmpty() || len(tally.SelectRequests(c.config.Host.ListLeaseRequests())) != 0
+	// A change that the first possible block has not taken may never apply, so it does not hasten later rounds.
+	awaitsChanges := c.round <= leases.MinEraRounds && len(c.config.Host.ListChanges()) != 0
+	return awaitsChanges || c.config.Start.Rules < chain.RulesVersion2 || !tally.IsEmpty() || len(tally.SelectRequests(c.config.Host.ListLeaseRequests())) != 0
 }
 
 // countAbsentIfSoleQuorum computes pacemaker.RoundStart.AbsentCount.

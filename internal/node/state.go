@@ -99,7 +99,8 @@ func (s *chainState) openStore(state application.Executor, storeConfig blockstor
 func (s *chainState) buildReplicaConfig(store *blockstore.Store, replicated application.Application, peers transport.Transport, logger *slog.Logger) replica.Config {
 	settings := &s.home.Config.Consensus
 	return replica.Config{
-		Network: s.home.Network, Epochs: s.home.Epochs, PublicKey: s.home.Key.GetPublicKey(), Signer: s.home.Key, Verifier: s.verifier,
+		Network: s.home.Network, Epochs: s.home.Epochs, HasNextKey: s.home.HasNextKey,
+		PublicKey: s.home.Key.GetPublicKey(), Signer: s.home.Key, Verifier: s.verifier,
 		FS: storage.OSFS{}, Directory: s.home.GetPath(home.SigningDirectory), Store: store, Application: replicated, Transport: peers,
 		Listener: replica.NoListener{}, Profiler: replica.NoProfiler{}, Reads: freshness.NoReads{},
 		NewWorker: replica.NewInlineWorker, QueueObserverWork: replica.RunWorkInline,

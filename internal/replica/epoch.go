@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/replica/aggregation"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
@@ -51,10 +52,11 @@ func (r *Replica) enterEpoch(isSynchronized bool) {
 	r.config.Logger.Info("entered epoch", "epoch", network.Epoch, "first_height", network.FirstHeight, "total_weight", network.Validators.TotalWeight)
 	hasBlocks := r.config.Store.GetLastCommit() == checkpoint.Certificate.Commit
 	_, isValidator := network.Validators.FindIndex(r.config.PublicKey)
-	if hasBlocks && (!isSynchronized || isValidator != r.isValidator || network.IsHalted) {
+	changesRole := isValidator != r.isValidator || (membership.GetState(network).IsRetired(r.config.PublicKey) && r.config.HasNextKey(network))
+	if hasBlocks && (!isSynchronized || changesRole || network.IsHalted) {
 		r.completeSave(checkpoint, r.config.Store.SaveCheckpoint(checkpoint))
 	}
-	if isValidator != r.isValidator {
+	if changesRole {
 		r.announceEpoch(network)
 		r.recordFailure(ErrRoleChanged)
 	}

@@ -116,7 +116,8 @@ func (r *Replica) createCore(previous *consensus.Core) {
 	}
 	if network := r.config.Network.FindByEra(start.Era); network != r.config.Network {
 		// Only the replay of a log of an earlier epoch gets here.
-		config.Network, config.Evidence = network, nil
+		config.Network = network
+		config.Evidence = slices.DeleteFunc(slices.Clone(r.evidence), func(evidence *chain.Evidence) bool { return !evidence.AppliesIn(network) })
 		config.Self, _ = network.Validators.FindIndex(r.loggedKey)
 	}
 	if previous != nil {

@@ -67,6 +67,7 @@ func newConfig(t testing.TB, blocks *blockstoretest.Chain, height chain.Height) 
 	epochs, err := epochstore.Open(node.FS, "epochs", blocks.Network, testkit.Verifier{})
 	testutil.RequireNoError(t, err)
 	return Config{
+		HasNextKey:  func(*chain.Network) bool { return false },
 		Epochs:      epochs,
 		GetWallTime: func() chain.Timestamp { return testkit.StartTime },
 		Network:     blocks.Network, PublicKey: signer.PublicKey, Signer: signer, Verifier: testkit.Verifier{}, FS: node.FS, Directory: signingDirectory,

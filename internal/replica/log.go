@@ -110,7 +110,7 @@ func (r *Replica) readEraRecord(reader *codec.Reader, home *loggedHome) error {
 	}
 	chainID, publicKey := chain.ReadHash(reader), chain.PublicKey(chain.ReadHash(reader))
 	r.loggedKey = publicKey
-	isSuccessor := r.isValidator && membership.GetState(network).IsRetired(publicKey)
+	isSuccessor := membership.GetState(network).IsRetired(publicKey)
 	if chainID != network.ChainID || (publicKey != r.config.PublicKey && !isSuccessor) {
 		return fmt.Errorf("signing state belongs to key %s on chain %s, expected key %s on chain %s", publicKey, chainID, r.config.PublicKey, network.ChainID)
 	}
@@ -199,6 +199,11 @@ func (r *Replica) openLog() error {
 	if err != nil {
 		return fmt.Errorf("open the write-ahead log in %s: %w", r.config.Directory, err)
 	}
+	hasNewKey := r.log != nil && r.loggedKey != r.config.PublicKey
+	// The home that had the old key's units is the first home of the new key.
+	if hasNewKey && !home.LacksUnits && home.ID != (chain.HomeID{}) {
+		home.SetOverride(0)
+	}
 	if !r.isValidator {
 		r.core, r.observerHome = nil, home
 		r.forgetRetiredKeys()
@@ -207,12 +212,8 @@ func (r *Replica) openLog() error {
 	if r.log == nil {
 		r.checkpoint = selectLaterCheckpoint(r.config.Store.GetLatestCheckpoint(), r.config.Epochs.GetCheckpoint())
 		r.createCore(nil)
-	} else if hasNewKey := r.loggedKey != r.config.PublicKey; hasNewKey || r.era < r.config.Network.FirstEra {
+	} else if hasNewKey || r.era < r.config.Network.FirstEra {
 		r.skipEarlierEpochs()
-		// The home that had the old key's units is the first home of the new key.
-		if hasNewKey && !home.LacksUnits && home.ID != (chain.HomeID{}) {
-			home.SetOverride(0)
-		}
 	}
 	r.openSigning(home, r.core.GetDAG().Start)
 	return nil

@@ -36,6 +36,8 @@ type Config struct {
 	Epochs  *epochstore.Store
 	// The node is an observer if PublicKey is not in the validator set.
 	PublicKey chain.PublicKey
+	// HasNextKey reports whether the node would open with another key in network, which has retired PublicKey.
+	HasNextKey func(network *chain.Network) bool
 	// Signer is the key of a validator. Only package signing uses it.
 	Signer   chain.Signer
 	Verifier chain.Verifier

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
@@ -21,20 +22,35 @@ func (h *Home) LoadEpochs() (err error) {
 	return err
 }
 
+// HasNextKey reports whether NextKeyFile holds a key of network's set.
+func (h *Home) HasNextKey(network *chain.Network) bool {
+	next, _ := h.loadNextKey(network)
+	return next != nil
+}
+
+// loadNextKey returns nil if there is no NextKeyFile, or if its key is not in network's set.
+func (h *Home) loadNextKey(network *chain.Network) (*keys.PrivateKey, error) {
+	next, err := keys.Load(h.GetPath(NextKeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if _, isInSet := network.Validators.FindIndex(next.GetPublicKey()); !isInSet {
+		return nil, nil
+	}
+	return next, nil
+}
+
 // activateNextKey replaces a retired key by NextKeyFile once that is in the set. The rename erases
 // the retired key, with which a thief could help to continue an old epoch.
 func (h *Home) activateNextKey() error {
 	if !membership.GetState(h.Network).IsRetired(h.Key.GetPublicKey()) {
 		return nil
 	}
-	next, err := keys.Load(h.GetPath(NextKeyFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	next, err := h.loadNextKey(h.Network)
+	if next == nil {
 		return err
-	}
-	if _, isInSet := h.Network.Validators.FindIndex(next.GetPublicKey()); !isInSet {
-		return nil
 	}
 	if err := os.Rename(h.GetPath(NextKeyFile), h.GetPath(KeyFile)); err != nil {
 		return fmt.Errorf("the chain has retired the key in %s; replace that file by %s: %w", KeyFile, NextKeyFile, err)

@@ -59,6 +59,10 @@ func (n *node) openEpochs() (err error) {
 	return nil
 }
 
+func (n *node) hasKeyIn(network *chain.Network) bool {
+	return slices.ContainsFunc(network.Validators.Keys, func(key chain.PublicKey) bool { return n.run.keyHolders[key] == n.getOriginal() })
+}
+
 // setView closes the connections of the keys that have left the set, and forgets what the checks know of them.
 func (n *node) setView(network *chain.Network) {
 	previous, count := cmp.Or(n.view, network), network.Validators.Len()

@@ -224,7 +224,9 @@ func (r *run) findObstacle() string {
 		r.heal.targetHeight = r.finalHeight
 	}
 	votesInLastEra := func(home *node) bool {
-		return home.isRunning() && home.state == replica.StateVoting && home.lastPublished.era >= lastEra
+		// The only validator of a set sends no units.
+		isAlone := home.getWeight() == r.latest.Validators.TotalWeight && len(r.scenario.Changes) != 0
+		return home.isRunning() && home.state == replica.StateVoting && (home.lastPublished.era >= lastEra || isAlone)
 	}
 	var equivocators []chain.ValidatorIndex
 	var survivors []*node

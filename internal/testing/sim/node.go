@@ -172,7 +172,8 @@ func (n *node) openComponents() (err error) {
 	}
 	n.application.BeforeFlush = n.store.Sync
 	n.replica, err = replica.Open(replica.Config{
-		Network: network, Epochs: n.epochs, PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
+		Network: network, Epochs: n.epochs, HasNextKey: n.hasKeyIn,
+		PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), Connections: endpoint{n}, TakesOver: n.spec.TakesOver,

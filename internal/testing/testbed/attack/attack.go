@@ -20,6 +20,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/adversary"
@@ -37,6 +39,8 @@ type Config struct {
 	Options   map[string]string
 	// GroupMembers are the indexes of the validators whose keys the attacker holds.
 	GroupMembers []int
+	// AttackCount, unless 0, is the number of keys with which the validator attacks. It is honest with any later one.
+	AttackCount int
 	// Input carries the line of WriteStartTime. The node is honest before that time, and stops when Input ends.
 	Input io.Reader
 	// Output receives the running totals as lines of record.Attack in JSON.
@@ -65,15 +69,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if a.settings, err = parseSettings(config.Behaviors, config.Options); err != nil {
 		return err
 	}
-	document, network, err := genesis.LoadDocument(filepath.Join(config.Home, genesis.FileName))
+	document, _, err := genesis.LoadDocument(filepath.Join(config.Home, genesis.FileName))
 	if err != nil {
 		return err
 	}
 	key, err := keys.Load(filepath.Join(config.Home, home.KeyFile))
-	if err != nil {
-		return err
-	}
-	hooks, err := a.buildHooks(network, key)
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		go a.floodConnections(ctx, addresses)
 	}
-	return node.Run(ctx, node.Options{Home: config.Home, Hooks: hooks})
+	return a.runEpochs(ctx, key.GetPublicKey())
 }
 
 func (a *attacker) isStarted() bool { return time.Now().UnixNano() >= a.startNanos.Load() }
@@ -127,7 +127,9 @@ func (a *attacker) buildHooks(network *chain.Network, key *keys.PrivateKey) (nod
 			payloads.executor = inner
 			return protocolAttacker.WrapApplication(inner)
 		},
-		WrapProcess: protocolAttacker.WrapProcess,
+		WrapProcess: func(inner transport.Process) transport.Process {
+			return protocolAttacker.WrapProcess(singleEpochProcess{inner.(*replica.Replica), network.Epoch})
+		},
 	}
 	if slices.Contains(a.config.Behaviors, behaviorFalseFinality) {
 		hooks.WrapBackend = func(inner api.Backend) api.Backend {

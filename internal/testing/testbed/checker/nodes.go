@@ -115,8 +115,10 @@ func (c *checker) checkEvidence() {
 	isEquivocator := make([]bool, len(c.Plan.ListValidators()))
 	countsByNode := map[int][]int{}
 	for _, node := range c.nodes {
+		// The runner has seen the ban before each reinstatement, which removes the evidence.
 		// The sender of a layered bomb signs one unit of its own; the forks are those of its accomplices.
-		if node.attack != nil && node.attack.ForksSent > 0 && !node.IsArchive() && !slices.Contains(node.Group.Behaviors, "layered_bomb") {
+		if node.attack != nil && node.attack.ForksSent > 0 && !node.IsArchive() && !slices.Contains(node.Group.Behaviors, "layered_bomb") &&
+			c.Plan.CountReinstatements(node.Group) == 0 {
 			isEquivocator[node.Index] = true
 		}
 		if !node.isHonest() || node.summary == nil || node.summary.Error != "" {

@@ -185,6 +185,9 @@ func (l layout) buildRun(accounts workload.AccountsFile) (*record.Run, *genesis.
 		}
 	}
 	document := genesis.New(chainName, l.plan.GetChainParameters(), validators, accounts.Summary)
+	if l.plan.HasChanges() {
+		addGovernance(document, l.plan.Seed)
+	}
 	var err error
 	if run.Network, err = document.BuildNetwork(); err != nil {
 		return nil, nil, err

@@ -241,9 +241,11 @@ func (h *host) executeScenario(ctx context.Context) error {
 	}
 	nodeMonitor := monitor.Start(ctx, h.run, h.options.HostIndex, h.recorder)
 	schedules.Go(func() { h.runActions(ctx, record.NoNode, h.listLinkActions()) })
+	schedules.Go(func() { h.runActions(ctx, record.NoNode, h.listChangeActions(ctx)) })
 	schedules.Go(func() { h.saveOwnProfile(ctx) })
 	for _, node := range h.nodes {
 		schedules.Go(func() { h.runActions(ctx, node.Index, node.listOutageActions()) })
+		schedules.Go(func() { h.runActions(ctx, node.Index, node.listKeyActions()) })
 		schedules.Go(func() { node.saveDiagnostics(ctx) })
 	}
 	if h.plan.HostList[h.options.HostIndex].SendsAPILoad {

@@ -77,6 +77,9 @@ func (s *supervisor) buildCommand() *exec.Cmd {
 		return s.newCommand(s.host.options.NodeExecutable, "start", "--home", s.home, "--"+devnet.StopOnInputCloseFlag)
 	}
 	arguments := []string{"attack", "--home", s.home, "--seed", strconv.FormatUint(s.host.plan.Seed, 10)}
+	if count := s.host.plan.CountReinstatements(s.Group); count != 0 {
+		arguments = append(arguments, "--attack-count", strconv.Itoa(count))
+	}
 	for _, behavior := range s.Group.Behaviors {
 		arguments = append(arguments, "--behavior", behavior)
 	}

@@ -61,6 +61,7 @@ func (p *Plan) scheduleFaults() error {
 			p.SlowLinks = append(p.SlowLinks, SlowLink{Interval: interval, Nodes: p.selectTargets(fault, random)})
 		case FaultAPILoad:
 			p.APILoads = append(p.APILoads, APILoad{Interval: interval, Nodes: p.selectTargets(fault, random)})
+		case FaultReinstate, FaultRotateKey, FaultLeave, FaultJoin:
 		case FaultCrashLoop:
 			for _, node := range p.selectTargets(fault, random) {
 				p.scheduleCrashLoop(interval, node, random)

@@ -337,6 +337,9 @@ func (s *Scenario) GetChainParameters() chain.Parameters {
 	parameters := chain.GetDefaultParameters()
 	parameters.EraRounds, parameters.SnapshotInterval = s.Parameters.EraRounds, s.Parameters.SnapshotInterval
 	parameters.MaxPayloadBytes, parameters.ReplayCapacity = s.Parameters.MaxPayloadBytes, s.Parameters.ReplayCapacity
+	if s.HasChanges() {
+		parameters.ChurnPercent, parameters.ChurnPeriodSeconds = changeChurnPercent, changeChurnPeriodSeconds
+	}
 	return parameters
 }
 

@@ -180,6 +180,10 @@ var faultKeys = map[FaultKind][]string{
 	FaultPartition:   {"sides", "sites", "one_way", "period", "external"},
 	FaultSlowLink:    {"group", "percent", "link"},
 	FaultAPILoad:     {"group", "percent", "load"},
+	FaultReinstate:   {"group"},
+	FaultRotateKey:   {"group"},
+	FaultLeave:       {"group"},
+	FaultJoin:        {"group"},
 }
 
 func (s *Scenario) validateFault(v *validation, key string, fault *Fault) {

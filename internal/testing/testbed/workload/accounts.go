@@ -51,6 +51,21 @@ func DeriveNodeKey(seed uint64, nodeIndex int) *keys.PrivateKey {
 	return keys.FromSeed(deriveSeed(seed, "node", nodeIndex))
 }
 
+// DeriveNextKey returns the key that the node with nodeIndex has after generation changes of it.
+func DeriveNextKey(seed uint64, nodeIndex, generation int) *keys.PrivateKey {
+	return DeriveNodeKey(seed, generation<<16+nodeIndex)
+}
+
+// DeriveOperatorKey returns the cold key of the node with nodeIndex.
+func DeriveOperatorKey(seed uint64, nodeIndex int) *keys.PrivateKey {
+	return keys.FromSeed(deriveSeed(seed, "operator", nodeIndex))
+}
+
+// DeriveGovernanceKey returns the only governance key of a run.
+func DeriveGovernanceKey(seed uint64) *keys.PrivateKey {
+	return keys.FromSeed(deriveSeed(seed, "governance", 0))
+}
+
 // GetGenesisBalance returns the balance of account at the genesis.
 func (w *Workload) GetGenesisBalance(account int) uint64 {
 	return getGenesisBalance((account*w.senderStrideInverse + w.AccountCount - 1) % w.AccountCount)
