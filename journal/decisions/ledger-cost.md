@@ -94,3 +94,20 @@ Real nodes ran `steady` for two minutes with 1 million accounts, on three cores 
 | --- | --- | --- |
 | 1 | 22,005 | 175 |
 | 4, after the first change only | 19,350; the clients fell behind | 164 |
+
+## Sorted and parallel execution
+
+A block's accounts and replay keys are now sorted once. Look-ups, the replay set and the state root all take that order, and independent parts run as parallel tasks.
+A flush writes only the expiries of the replay set that changed. "Before" is 4997efc; ranges cover three runs side by side.
+
+| benchmark | measure per transfer | before | sorted and parallel | with the smaller flush |
+| --- | --- | --- | --- | --- |
+| 16,000 per block, 400,000/s, three cores | µs on the serial path | 1.73 | 0.99 | 0.70 |
+| | CPU µs | 3.01 | 2.72 | 1.77 |
+| | bytes written | 522 | | 169 |
+| 300 per block, five ledgers, one core | CPU µs | 2.25 to 2.38 | | 2.15 to 2.29 |
+| 1,500 per block, five ledgers, one core | CPU µs | 1.72 to 2.12 | | 1.64 to 1.96 |
+| 300 per block, 10 million accounts, one core | CPU µs | 2.53 to 3.18 | | 2.47 to 3.07 |
+
+On one core the gain is only 2 to 8%, and the floor of about 0.9 µs is not reached. The profile is flat: SHA-256 takes 18%. In a profile of a whole VM with five
+validators under overload, no function of the ledger took over 0.9% of the machine, and signatures took 24%.

@@ -22,6 +22,15 @@ It sends the digest of all waiting nonces as its own, and adds their list to the
 
 A reserved slot must be found before the TLS handshake, or a flood could use up the handshakes. The observer's preamble now has the tag that a validator's has, and the acceptor tries it against each reserved key.
 
+Four validators and their observers on loopback, rounds of 200 ms, 200 transfers/s for 20 s through one observer, two runs each:
+
+| observers | connections at validators | MB that validators sent | their CPU s | p50 ms at that observer |
+| --- | --- | --- | --- | --- |
+| 16 | 64 | 16.9, 16.5 | 1.5, 1.4 | 734, 740 |
+| 16, and 184 behind them | 64 | 11.6, 11.4 | 1.4, 1.3 | 792, 791 |
+
+I did not find out why they sent less in the second case; all 204 processes shared three cores.
+
 ## Archives of height ranges
 
 A range is a rule for pruning and for backfill in the block store, which already had gaps. Files are deleted whole, so a node holds up to one more at each end.
