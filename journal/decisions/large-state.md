@@ -42,8 +42,9 @@ Two runs on VMs of one core and 4 GiB, before the changes above to snapshots and
 
 | scenario | p99 ms | with 1 million accounts | finding |
 | --- | --- | --- | --- |
-| `large-state` | 400 to 600 after a late start | 428 | Under one major fault per second. The page cache had 3.06 GB, about what five validators map. The requests stayed on and took 8% of the machine. A leader prepared and built a block in 27 ms instead of 3.5, nearly all index look-ups. |
+| `large-state` | 12,556; 400 to 600 without the first 20 s, in which nodes still stored the genesis | 428 | Under one major fault per second. The page cache had 3.06 GB, about what five validators map. The requests stayed on and took 8% of the machine. A leader prepared and built a block in 27 ms instead of 3.5, nearly all index look-ups. |
 | `national-state` | 9,666 | 173 | 170 to 360 ms until the first snapshot, whose scan of all records evicted the working set. The requests took 60% of a validator's CPU. |
 
 So a forwarded batch now carries the account indexes that its sender found. The receiver compares each with the stored address and searches the index only on a mismatch, so a false hint costs one read.
+A restore at 10 million accounts after 690,000 transfers fetches 5 MB, and takes 0.4 CPU s for server and client together (`BenchmarkRestore`). It does not explain a storm of 157 s.
 The accounts file of the genesis, 40 bytes per account, is evicted from the page cache once it is read.
