@@ -15,7 +15,9 @@ import { chromium } from "playwright-core";
 import { DirectoryStore } from "../src/directory-store.js";
 import { concatBytes, encodeUnsigned } from "../src/encoding.js";
 import { ReadDepositsResponseSchema, SubmitStreamResponseSchema, type TaggedResultSchema } from "../src/generated/bulrush/v1/bulrush_pb.js";
-import { Client, createSigner, formatAddress, type Network, parseGenesis, parseKeyFile, type PaymentStore, type Signer, verifyProofFile } from "../src/index.js";
+import {
+  Client, createSigner, type FinalResult, formatAddress, type Network, parseGenesis, parseKeyFile, type PaymentStore, type Signer, VerificationError, verifyProofFile,
+} from "../src/index.js";
 import { Devnet, waitUntil } from "./devnet.js";
 import type { PageInput, payAndVerify } from "./page.js";
 
@@ -196,4 +198,31 @@ test("a page of another origin pays once and verifies, directly and through ngin
   }
   writeFileSync(join(devnet.directory, "payroll.csv"), `address,amount\n${`${recipient},1000\n`.repeat(500)}`);
   assert.equal((await devnet.runCommand("pay", "--node", proxyUrl, "--key", keyPath, "--csv", "payroll.csv", "--out", "results.csv")).applied, 500);
+});
+
+test("payments, receipts and statements are verified across changes of the validators and the fee", async () => {
+  const [{ address }, archiveUrl, genesis] = [await createAccount(), devnet.manifest.archive.api_url, readFileSync(devnet.manifest.genesis_file, "utf8")];
+  const payWithNewClient = () => new Client({ network: parseGenesis(genesis), nodes: devnet.nodeUrls }).sendPayment(payer, new MemoryStore(), { recipient: address, amount: 1000 });
+  const results = [await payWithNewClient()];
+  for (const [index, action] of [["--set-parameter", "transfer_fee=7"], ["--remove", "validator-3"]].entries()) {
+    const changePath = `change-${index}.json`;
+    await devnet.runCommand("governance", "propose", "--node", archiveUrl, "--out", changePath, "--allow-heavy-validator", ...action);
+    for (const keyIndex of [0, 1]) await devnet.runCommand("governance", "sign", changePath, "--key", `devnet/governance/governance-${keyIndex}.key`);
+    await devnet.runCommand("governance", "submit", changePath, "--node", devnet.nodeUrls[0]!);
+    await waitUntil(async () => (await client.getAccount(address)).exists && network.epochs.length === index + 2);
+    results.push(await payWithNewClient());
+  }
+  assert.deepEqual(results.map((result) => result.status === "final" && result.fee), [1, 7, 7]);
+
+  const receipt = await client.fetchProofFile(results[2]!.id);
+  writeFileSync(join(devnet.directory, "later-receipt.json"), receipt);
+  assert.equal((await devnet.runCommand("verify", "later-receipt.json")).fee, 7);
+  const { transitions, ...fields } = JSON.parse(receipt) as { transitions: [string, string] };
+  for (const changed of [[], [transitions[0]], [transitions[1]], [transitions[0], transitions[0]], [transitions[0].replace(/^(.{60})../, "$1ff"), transitions[1]]]) {
+    await assert.rejects(verifyProofFile(parseGenesis(genesis), JSON.stringify({ ...fields, transitions: changed })), VerificationError);
+  }
+  const since = new Date((results[0] as FinalResult).timeMs).toISOString();
+  await devnet.runCommand("statement", formatAddress(network, payer.publicKey), "--node", archiveUrl, "--since", since, "--out", "fees.json");
+  const statement = await verifyProofFile(parseGenesis(genesis), readFileSync(join(devnet.directory, "fees.json"), "utf8"));
+  assert.deepEqual(statement.status === "balance" && statement.entries.map((entry) => entry.balanceChange), [-1001, -1007, -1007]);
 });
