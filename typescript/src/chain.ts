@@ -1,5 +1,5 @@
 // Fetches and caches proved commits, and derives the present from their times.
-import { requireCondition } from "./encoding.js";
+import { equalBytes, requireCondition } from "./encoding.js";
 import { DEFAULT_THRESHOLD_PERCENT, type Network } from "./network.js";
 import { type ApiNode, CONFIRMATION_COUNT, type NodeSet, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
 import { addTransitions, type CommitChain, ForkError, type ProvedCommit, UnknownEpochError, verifyCommitChain } from "./proof/epochs.js";
@@ -26,7 +26,7 @@ class SharedTasks<Value> {
 export class ChainReader {
   readonly #commits = new Map<number, ProvedCommit>();
   readonly #queries = new SharedTasks<ProvedCommit>();
-  #recent?: { commit: ProvedCommit; readAtMs: number };
+  #recent?: { commit: ProvedCommit; readAtMs: number; isExpired?: boolean };
   /** The time up to which the latest epoch is known to be current. */
   #confirmedAtMs: number;
   #confirmation?: Promise<void>;
@@ -91,9 +91,15 @@ export class ChainReader {
 
   /** Returns a recent certified commit, and the block time that follows from it. The local clock only corrects for a short stall. */
   async estimatePresent(): Promise<{ commit: ProvedCommit; presentMs: number }> {
-    if (!this.#recent || performance.now() - this.#recent.readAtMs > 1000 * this.network.windowSeconds * MAX_AGE_FRACTION) await this.#refreshClock();
+    const maxAgeMs = 1000 * this.network.windowSeconds * MAX_AGE_FRACTION;
+    if (!this.#recent || this.#recent.isExpired || performance.now() - this.#recent.readAtMs > maxAgeMs) await this.#refreshClock();
     const { commit, readAtMs } = this.#recent!;
     return { commit, presentMs: Math.max(commit.timeMs + performance.now() - readAtMs, this.#agreesWithClock(commit) ? Date.now() : 0) };
+  }
+
+  /** Makes the next estimatePresent query the nodes, because the fee may have changed. */
+  expireClock(): void {
+    if (this.#recent) this.#recent.isExpired = true;
   }
 
   #agreesWithClock({ timeMs }: ProvedCommit): boolean {
@@ -105,7 +111,11 @@ export class ChainReader {
       const commits = await this.nodeSet.queryNodes(async (node, signal) => {
         const fetchLatest = async () => {
           const { commitChain } = await node.service.getTransferParameters({ withProof: true }, { signal });
-          return this.verifyChain(node, commitChain, DEFAULT_THRESHOLD_PERCENT, signal);
+          const commit = await this.verifyChain(node, commitChain, DEFAULT_THRESHOLD_PERCENT, signal);
+          // The last block of an epoch announces the next, which may have another fee.
+          const { epochs } = this.network;
+          if (!epochs.some(({ hash }) => equalBytes(hash, commit.nextEpochHash ?? hash))) await this.#fetchTransitions(node, epochs.length, signal);
+          return commit;
         };
         const first = await fetchLatest();
         let latest = first;

@@ -3,7 +3,7 @@ import { ChainReader } from "./chain.js";
 import { decodeInclusion, type DepositOptions, type DepositPage, DepositReader } from "./deposits.js";
 import type { Signer } from "./ed25519.js";
 import { bytesToHex, parseHash, parseInteger, requireCondition } from "./encoding.js";
-import { DEFAULT_THRESHOLD_PERCENT, findEpoch, type Network, parseThreshold } from "./network.js";
+import { DEFAULT_THRESHOLD_PERCENT, type Network, parseThreshold } from "./network.js";
 import { CONFIRMATION_COUNT, NodeSet, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
 import { decodeRecord, encodeRecord, parsePayment, type Payment, type PaymentStore, type PaymentTerms } from "./payment.js";
 import { verifyAccountProof } from "./proof/account.js";
@@ -66,11 +66,12 @@ export class Client {
       const result = await submitRecord(stored);
       if (result.status !== "expired") return result;
     }
-    const signed = await this.#signPayment(signer, terms, payment.expiresInSeconds ?? this.network.windowSeconds / 2, deadlineMs);
+    const signed = await this.#signPayment(signer, terms, payment, deadlineMs);
     return submitRecord(await store.compareAndSwap(stored, encodeRecord(this.network, { signed, thresholdPercent })));
   }
 
-  async #signPayment(signer: Signer, terms: PaymentTerms, expiresInSeconds: number, deadlineMs: number): Promise<SignedTransfer> {
+  async #signPayment(signer: Signer, terms: PaymentTerms, payment: Payment, deadlineMs: number): Promise<SignedTransfer> {
+    const { expiresInSeconds = this.network.windowSeconds / 2 } = payment;
     for (;;) {
       const recent = await this.#chain.estimatePresent().catch((error: unknown) => {
         if (performance.now() >= deadlineMs) throw new Error(`nothing was sent, because no node proves a recent block time: ${String(error)}`, { cause: error });
@@ -80,7 +81,7 @@ export class Client {
       const { commit, presentMs } = recent;
       const expiresAt = Math.min(Math.ceil(presentMs / 1000 + expiresInSeconds), Math.floor(commit.timeMs / 1000) + this.network.windowSeconds);
       const paymentId = crypto.getRandomValues(new BigUint64Array(1))[0]!;
-      return signTransfer(this.network.chainId, { ...terms, paymentId, expiresAt, maxFee: findEpoch(this.network, commit.height + 1).fee }, signer);
+      return signTransfer(this.network.chainId, { ...terms, paymentId, expiresAt, maxFee: payment.maxFee ?? this.network.epochs.at(-1)!.fee }, signer);
     }
   }
 

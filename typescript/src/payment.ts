@@ -16,6 +16,8 @@ export interface Payment {
   readonly reference?: string;
   /** From 1 to the network's window, and half of that by default. */
   readonly expiresInSeconds?: number;
+  /** The highest fee that the sender accepts. By default it is the current fee, so a transfer expires if that rises meanwhile. */
+  readonly maxFee?: number;
 }
 
 /**
@@ -38,11 +40,12 @@ export interface PaymentRecord {
   readonly thresholdPercent: number;
 }
 
-export function parsePayment(network: Network, sender: Uint8Array, { recipient, amount, reference = "", expiresInSeconds = 1 }: Payment): PaymentTerms {
+export function parsePayment(network: Network, sender: Uint8Array, { recipient, amount, reference = "", expiresInSeconds = 1, maxFee = 0 }: Payment): PaymentTerms {
   const terms = { sender, recipient: parseAddress(network, recipient), amount: parseInteger("amount", amount), reference };
   requireCondition(isUsableKey(terms.recipient), "no key has the recipient's address");
   requireCondition(amount > 0, "amount is 0, expected at least 1");
   requireCondition(expiresInSeconds >= 1 && expiresInSeconds <= network.windowSeconds, `expiresInSeconds is ${expiresInSeconds}, expected 1 to ${network.windowSeconds}`);
+  parseInteger("maxFee", maxFee);
   encodeReference(reference);
   return terms;
 }

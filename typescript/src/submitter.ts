@@ -86,6 +86,7 @@ export class Submitter {
           const result = await this.#runAttempt(node, signed, thresholdPercent, deadlineMs);
           if (typeof result !== "string") return result;
           if (NODE_REASONS.includes(result)) nodeSet.recordFailure(node, result);
+          if (result === "fee_too_low") this.chain.expireClock();
           if (result !== "timeout") reason = result;
         } catch (error) {
           nodeSet.recordFailure(node, error);

@@ -202,7 +202,8 @@ test("a page of another origin pays once and verifies, directly and through ngin
 
 test("payments, receipts and statements are verified across changes of the validators and the fee", async () => {
   const [{ address }, archiveUrl, genesis] = [await createAccount(), devnet.manifest.archive.api_url, readFileSync(devnet.manifest.genesis_file, "utf8")];
-  const payWithNewClient = () => new Client({ network: parseGenesis(genesis), nodes: devnet.nodeUrls }).sendPayment(payer, new MemoryStore(), { recipient: address, amount: 1000 });
+  const payWithNewClient = (maxFee?: number) => (
+    new Client({ network: parseGenesis(genesis), nodes: devnet.nodeUrls }).sendPayment(payer, new MemoryStore(), { recipient: address, amount: 1000, maxFee }));
   const results = [await payWithNewClient()];
   for (const [index, action] of [["--set-parameter", "transfer_fee=7"], ["--remove", "validator-3"]].entries()) {
     const changePath = `change-${index}.json`;
@@ -210,7 +211,8 @@ test("payments, receipts and statements are verified across changes of the valid
     for (const keyIndex of [0, 1]) await devnet.runCommand("governance", "sign", changePath, "--key", `devnet/governance/governance-${keyIndex}.key`);
     await devnet.runCommand("governance", "submit", changePath, "--node", devnet.nodeUrls[0]!);
     await waitUntil(async () => (await client.getAccount(address)).exists && network.epochs.length === index + 2);
-    results.push(await payWithNewClient());
+    // Just after the first change, a node can still prove the old fee.
+    results.push(await payWithNewClient(index === 0 ? 9 : undefined));
   }
   assert.deepEqual(results.map((result) => result.status === "final" && result.fee), [1, 7, 7]);
 

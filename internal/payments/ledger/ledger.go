@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -111,6 +112,7 @@ type Ledger struct {
 	// savedAddressCount is that of the address set file. It belongs to the goroutine that adds states.
 	savedAddressCount AccountIndex
 	addressKeys       addressKeyCache
+	subtrees          accountproof.SubtreeCache
 	// activationLock guards activation, which caches the result of getActivationManifest.
 	activationLock sync.Mutex
 	activation     *manifest

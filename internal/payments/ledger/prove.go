@@ -113,7 +113,7 @@ func (l *Ledger) openProvableState(height chain.Height) (*accountproof.State, er
 		}
 	}
 	source := &proofSource{ledger: l, geometry: m.geometry, readChunk: l.newChunkReader(height)}
-	return &accountproof.State{Summary: m.computeSummary(), ChunkHashes: m.chunkHashes, Source: source}, nil
+	return &accountproof.State{Summary: m.computeSummary(), ChunkHashes: m.chunkHashes, Source: source, Subtrees: &l.subtrees}, nil
 }
 
 // proofSource implements accountproof.Source.
@@ -128,8 +128,9 @@ func (s *proofSource) FindAccount(address chain.PublicKey) (index uint32, exists
 	return uint32(state.Index), state.Exists && state.Index < s.accountCount, err
 }
 
-func (s *proofSource) ReadChunk(index int) ([]byte, error) {
+func (s *proofSource) ReadChunk(index, start, end int) ([]byte, error) {
 	location := s.locateChunk(index)
+	location.offset, location.size = location.offset+start, end-start
 	chunk := make([]byte, location.size)
 	err := s.readChunk(chunk, location)
 	clearStamps(chunk, location)

@@ -57,17 +57,15 @@ func (l itemLocation) listRanges() (leaf byteRange, siblings []byteRange) {
 
 // proveItem appends the leaf at location, its siblings in the chunk, and the path of the chunk.
 func (w *proofWriter) proveItem(state *State, location itemLocation) {
-	chunk, err := state.Source.ReadChunk(int(location.chunkIndex))
-	if err != nil {
-		w.recordError(err)
-		return
-	}
 	leaf, siblings := location.listRanges()
-	w.encoded = append(w.encoded, chunk[leaf.start:leaf.end]...)
-	for _, sibling := range siblings {
-		value := encodeChainingValue(computeSubtree(chunk[sibling.start:sibling.end], sibling.start/leafSize))
+	content, err := state.Source.ReadChunk(int(location.chunkIndex), leaf.start, leaf.end)
+	w.encoded = append(w.encoded, content...)
+	for index := 0; index < len(siblings) && err == nil; index++ {
+		var value chain.Hash
+		value, err = state.hashSubtree(location.chunkIndex, siblings[index])
 		w.encoded = append(w.encoded, value[:]...)
 	}
+	w.recordError(err)
 	w.appendPath(transfer.BuildTree(state.ChunkHashes).GetPath(int(location.chunkIndex)))
 }
 

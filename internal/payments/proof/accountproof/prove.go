@@ -19,7 +19,8 @@ var noChanges = new(Changes)
 // Source reads the accounts of one state.
 type Source interface {
 	FindAccount(address chain.PublicKey) (index uint32, exists bool, err error)
-	ReadChunk(index int) ([]byte, error)
+	// ReadChunk returns the bytes of a chunk from start to below end. start is a multiple of 1 KiB.
+	ReadChunk(index, start, end int) ([]byte, error)
 	GetAddressSet() (*AddressSet, error)
 	// ListAddresses returns the addresses of bucket in index order.
 	ListAddresses(bucket Bucket) ([]chain.PublicKey, error)
@@ -30,6 +31,8 @@ type State struct {
 	Summary
 	ChunkHashes []chain.Hash
 	Source      Source
+	// Subtrees may be nil.
+	Subtrees *SubtreeCache
 }
 
 // ProveCurrent returns the proof of address after changes, whose base is s. The commit with the state root of changes verifies it.

@@ -37,7 +37,7 @@ func NewState(height chain.Height, time chain.Timestamp, accounts []Account) *ac
 	}
 	source.set.AddAddresses(source.addresses)
 	source.chunks = slices.AppendSeq(slices.Collect(slices.Chunk(source.addresses, chunkSize)), slices.Chunk(records, chunkSize))
-	state := &accountproof.State{Source: source}
+	state := &accountproof.State{Source: source, Subtrees: new(accountproof.SubtreeCache)}
 	for _, chunk := range source.chunks {
 		state.ChunkHashes = append(state.ChunkHashes, blake3.Sum256(chunk))
 	}
@@ -87,7 +87,9 @@ func (s *memorySource) FindAccount(address chain.PublicKey) (index uint32, exist
 	return 0, false, nil
 }
 
-func (s *memorySource) ReadChunk(index int) ([]byte, error) { return s.chunks[index], nil }
+func (s *memorySource) ReadChunk(index, start, end int) ([]byte, error) {
+	return s.chunks[index][start:end], nil
+}
 
 func (s *memorySource) GetAddressSet() (*accountproof.AddressSet, error) { return s.set, nil }
 
