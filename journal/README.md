@@ -11,6 +11,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Collection by the leader, or through aggregators](decisions/aggregation.md)
 - [One budget for the API](decisions/api-budget.md)
 - [Memory that no API limit counted](decisions/api-memory.md)
+- [Signed changes, and verifiers that follow them](decisions/governance.md)
 - [The AVX2 verifier](decisions/avx2-verifier.md)
 - [Nodes could falsify a balance or omit history](decisions/balances-without-a-proof.md)
 - [2bb55a1 is the baseline](decisions/baseline.md)
