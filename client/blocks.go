@@ -165,7 +165,9 @@ func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) 
 			return nil, fmt.Errorf("%w: the block at height %d lacks the requested transfers", ErrInvalid, block.Commit.Height)
 		}
 	}
-	if c.skipProofs {
+	if knownEpoch := c.getLatestNetwork().Epoch; c.skipProofs && page[len(page)-1].Commit.Epoch > knownEpoch {
+		return page, c.fetchTransitions(ctx, target, knownEpoch+1)
+	} else if c.skipProofs {
 		return page, nil
 	}
 	// The last blocks before a gap may have no proof, which must not hide the earlier ones.

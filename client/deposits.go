@@ -101,7 +101,7 @@ func (r *depositReader) readPage(ctx context.Context, target *node, from Positio
 		Addresses: r.addresses, From: convert.EncodePosition(&from), ThresholdPercent: uint32(r.threshold),
 		WaitMs: convert.ToMilliseconds(depositWaitTime), WithPath: !r.skipProofs,
 	})
-	if err != nil {
+	if err = cmp.Or(err, r.followFees(callContext, target, response.GetEntries())); err != nil {
 		return page, err
 	}
 	if page.Next = convert.DecodePosition(response.GetNext()); !from.IsBefore(page.Next) {

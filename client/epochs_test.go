@@ -66,6 +66,13 @@ func TestClientFollowsNewKeysAndFeesFromTheGenesis(t *testing.T) {
 				expectInvalid(t, "a file without its transitions", err)
 			}
 		}
+		historyReader, _ := startClient(t, ledger, Config{SkipProofs: true}, nil)
+		blockReader, _ := startClient(t, ledger, Config{SkipProofs: true}, nil)
+		entries, historyErr := collectHistory(t.Context(), historyReader, HistoryRange{Address: recipient})
+		blocks, blocksErr := collectBlocks(t.Context(), blockReader, BlockRange{From: late.Height, To: late.Height})
+		if expectNoError(t, errors.Join(historyErr, blocksErr)); entries[1].Fee != 7 || blocks[0].Fee != 7 {
+			t.Errorf("the fees without proofs are %d and %d, expected 7", entries[1].Fee, blocks[0].Fee)
+		}
 		statement, err := client.ProveStatement(t.Context(), rpctest.DeriveKey("account", 0).GetPublicKey(), time.Time{}, time.Time{})
 		expectNoError(t, err)
 		contents, err := client.EncodeBalanceFile(t.Context(), statement)

@@ -125,7 +125,7 @@ func (r *segmentReader) fetchPage(ctx context.Context, target *node, from api.Po
 		Address: r.address.String(), From: convert.EncodePosition(&from), ToHeight: uint64(r.later.Height),
 		Limit: api.MaxHistoryLimit, WithPath: !r.client.skipProofs, ThresholdPercent: uint32(DefaultThreshold),
 	})
-	if err != nil {
+	if err = cmp.Or(err, r.client.followFees(ctx, target, response.GetEntries())); err != nil {
 		return nil, nil, err
 	}
 	if entries, err = convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry); err != nil {

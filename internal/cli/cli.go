@@ -169,7 +169,11 @@ func (i *invocation) newTrustingClient(network *client.Network) (*client.Client,
 	if err != nil {
 		return nil, err
 	}
-	config.Network, config.SkipProofs = network, true
+	// network may have the parameters of a later epoch.
+	if config.Network, err = client.ParseGenesis(network.Genesis); err != nil {
+		return nil, err
+	}
+	config.Network.Anchor, config.SkipProofs = network.Anchor, true
 	return client.New(config)
 }
 

@@ -71,6 +71,13 @@ func (i *invocation) runWithChain(action func(context.Context, *governedChain) e
 	})
 }
 
+// updateParameters gives network the fee and minimum balance of the latest epoch, for estimates. The next request reports a failure.
+func updateParameters(ctx context.Context, connected *client.Client, network *client.Network) {
+	if latest, err := connected.FetchLatestEpoch(ctx); err == nil {
+		network.Parameters = latest.Parameters
+	}
+}
+
 func (g *governedChain) updateHistory() (err error) {
 	if g.latest, err = g.client.FetchLatestEpoch(g.ctx); err != nil {
 		return err

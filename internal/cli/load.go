@@ -39,7 +39,8 @@ func newLoadCommand() *cobra.Command {
 		}
 		signal.Ignore(syscall.SIGPIPE) // A closed pipe must not prevent the refund.
 		config.Options = client.SubmitOptions{Threshold: current.getThreshold(), Timeout: current.timeout}
-		return current.runWithClient(func(_ context.Context, connected *client.Client, network *client.Network) error {
+		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
+			updateParameters(ctx, connected, network)
 			config.Client, config.Network = connected, network
 			return current.runLoadTest(loadgen.New(config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))))
 		})

@@ -66,7 +66,8 @@ func newPayCommand() *cobra.Command {
 			return err
 		}
 		signal.Ignore(syscall.SIGPIPE) // A closed pipe must not interrupt the payments.
-		return current.runWithClient(func(_ context.Context, connected *client.Client, network *client.Network) error {
+		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
+			updateParameters(ctx, connected, network)
 			return started.payFile(connected, network, key)
 		})
 	}
