@@ -84,6 +84,8 @@ type Log struct {
 	firstBatch []byte
 	salt       uint64
 	endOffset  int64
+	// firstReplayedOffset is that of the batch of Supersede, or 0 if there is none.
+	firstReplayedOffset int64
 	// wasOverwritten is the result of WasOverwritten.
 	wasOverwritten bool
 	// stampedSalts has the salt of each salt stamp, or 0 for an invalid one.
@@ -200,7 +202,7 @@ func (l *Log) Rotate(records ...[]byte) error {
 	if err := l.writeSaltStamps(nextSalt); err != nil {
 		return l.finishWrite("rotate", err)
 	}
-	l.salt = nextSalt
+	l.salt, l.firstReplayedOffset = nextSalt, 0
 	l.sealBatch(l.batch, fileHeaderSize)
 	fileSize := l.recordedSize
 	if 3*l.endOffset < fileSize {

@@ -301,6 +301,10 @@ func TestCrashDuringSyncOrRotateIsAtomic(t *testing.T) {
 			log.Append([]byte("unsynced"))
 			return log.Rotate([]byte(records[0]), []byte(records[1]))
 		}, records},
+		"supersede": {func(log *Log) error {
+			log.Append([]byte("unsynced"))
+			return log.Supersede([]byte(records[0]), []byte(records[1]))
+		}, records},
 	} {
 		t.Run(name, func(t *testing.T) {
 			outcomes := map[bool]int{}

@@ -44,7 +44,8 @@ func (l *Log) recoverRecords(headFile storage.File, replay func(record []byte) e
 		return err
 	}
 	scanner := l.newScanner(headFile, headSize)
-	if err := scanner.replayFirstBatch(replay); err != nil {
+	firstBody, err := scanner.readFirstBatch()
+	if err != nil {
 		return err
 	}
 	if version == logVersion {
@@ -52,6 +53,14 @@ func (l *Log) recoverRecords(headFile storage.File, replay func(record []byte) e
 			return err
 		}
 		scanner = l.newScanner(l.file, l.recordedSize)
+		if l.firstReplayedOffset, err = scanner.findSupersedingBatch(); err != nil {
+			return err
+		}
+	}
+	if l.firstReplayedOffset == 0 {
+		if err := scanner.replayBody(firstBody, replay); err != nil {
+			return err
+		}
 	}
 	lastBatchOffset, err := scanner.replayLaterBatches(replay)
 	if err != nil {
@@ -78,22 +87,20 @@ func (l *Log) recoverRecords(headFile storage.File, replay func(record []byte) e
 	return l.writeSyncMarker()
 }
 
-func (s *logScanner) replayFirstBatch(replay func(record []byte) error) error {
+// readFirstBatch returns the body of the head file's batch.
+func (s *logScanner) readFirstBatch() (*io.SectionReader, error) {
 	s.endOffset = fileHeaderSize
 	body, err := s.findValidBody()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if body == nil {
-		return fmt.Errorf("%w: the first batch is invalid", ErrLogDamaged)
+		return nil, fmt.Errorf("%w: the first batch is invalid", ErrLogDamaged)
 	}
 	s.firstBatch = make([]byte, batchHeaderSize+body.Size())
-	if _, err := s.source.ReadAt(s.firstBatch, s.endOffset); err != nil {
-		return err
-	}
-	err = s.replayBody(body, replay)
+	_, err = s.source.ReadAt(s.firstBatch, s.endOffset)
 	s.endOffset += int64(len(s.firstBatch))
-	return err
+	return body, err
 }
 
 // replayLaterBatches returns the offset of the last batch, or the end offset if there is none.
@@ -106,7 +113,12 @@ func (s *logScanner) replayLaterBatches(replay func(record []byte) error) (int64
 		if body == nil || body.Size() == 0 {
 			return lastBatchOffset, s.checkTail()
 		}
-		if err := s.replayBody(body, replay); err != nil {
+		if s.endOffset == s.firstReplayedOffset {
+			err = s.replayBody(io.NewSectionReader(body, 4, body.Size()-4), replay)
+		} else if s.endOffset > s.firstReplayedOffset {
+			err = s.replayBody(body, replay)
+		}
+		if err != nil {
 			return 0, err
 		}
 		lastBatchOffset, s.endOffset = s.endOffset, s.endOffset+batchHeaderSize+body.Size()
