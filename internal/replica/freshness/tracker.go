@@ -15,7 +15,9 @@ const (
 	// runs once it has been stale or above renewalPercent for the renewal delay.
 	resumptionPercent, renewalPercent = 30, 50
 	// The renewal delay spares a large network the messages while it resumes with blocks that repeat their parent's time.
-	renewalDelayPerValidator, maxRenewalDelay = 20 * time.Millisecond, 2 * time.Second
+	// The longer limit applies to a stale state without new blocks, which all nodes have together after a power loss.
+	renewalDelayPerValidator              = 20 * time.Millisecond
+	maxRenewalDelay, maxStaleRenewalDelay = 2 * time.Second, 8 * time.Second
 	// UpdateInterval is the longest time between two calls of Tracker.Update in a node that serves clients.
 	UpdateInterval = time.Second
 	// MaxUpdateGap is the time without such a call, as in a paused process, after which the state is stale.
@@ -31,9 +33,9 @@ type Tracker struct {
 	// height is that of the last block, which shows that the state was current at blockTime.
 	height    chain.Height
 	blockTime chain.Timestamp
-	// overdueSince is the Evidence.Now from which a renewal would have helped, or -1.
-	overdueSince time.Duration
-	age          time.Duration
+	// renewAt is the Evidence.Now from which a renewal is due, or -1 if none would help.
+	renewAt time.Duration
+	age     time.Duration
 	// staleFrom holds a chain.Timestamp.
 	staleFrom atomic.Uint64
 }
@@ -57,14 +59,15 @@ func ComputeMaxAge(idleRound time.Duration) time.Duration {
 
 // NewTracker returns a Tracker whose state is stale.
 func NewTracker(idleRound time.Duration, validatorCount int) *Tracker {
-	renewalDelay := min(time.Duration(validatorCount)*renewalDelayPerValidator, maxRenewalDelay)
-	return &Tracker{maxAge: ComputeMaxAge(idleRound), renewalDelay: renewalDelay, overdueSince: -1}
+	renewalDelay := min(time.Duration(validatorCount)*renewalDelayPerValidator, maxStaleRenewalDelay)
+	return &Tracker{maxAge: ComputeMaxAge(idleRound), renewalDelay: renewalDelay, renewAt: -1}
 }
 
 // Update recomputes the age of the state.
 func (t *Tracker) Update(evidence Evidence) {
 	wallTime := evidence.WallTime
-	if commit := &evidence.LastCommit; commit.Height != t.height {
+	hasNewBlock := evidence.LastCommit.Height != t.height
+	if commit := &evidence.LastCommit; hasNewBlock {
 		t.height, t.blockTime = commit.Height, commit.Time
 		if commit.Time == 0 {
 			// Blocks of rules versions 0 and 1 have no time.
@@ -87,9 +90,12 @@ func (t *Tracker) Update(evidence Evidence) {
 	}
 	t.staleFrom.Store(uint64(staleFrom))
 	if !evidence.CouldServe || (!t.IsStale(wallTime) && t.age < t.maxAge*renewalPercent/100) {
-		t.overdueSince = -1
-	} else if t.overdueSince < 0 {
-		t.overdueSince = evidence.Now
+		t.renewAt = -1
+	} else if t.renewAt < 0 {
+		t.renewAt = evidence.Now + t.renewalDelay
+	}
+	if hasNewBlock || !t.IsStale(wallTime) {
+		t.renewAt = min(t.renewAt, evidence.Now+maxRenewalDelay)
 	}
 }
 
@@ -103,7 +109,7 @@ func (t *Tracker) GetAge() time.Duration { return t.age }
 
 // NeedsRenewal reports whether a ReadIndex should run at now.
 func (t *Tracker) NeedsRenewal(now time.Duration) bool {
-	return t.overdueSince >= 0 && now >= t.overdueSince+t.renewalDelay
+	return t.renewAt >= 0 && now >= t.renewAt
 }
 
 // ComputeDeadline returns the time of the next Update in a node that could serve.
@@ -112,8 +118,8 @@ func (t *Tracker) ComputeDeadline(now time.Duration, wallTime chain.Timestamp) t
 	if !t.IsStale(wallTime) {
 		deadline = min(deadline, now+chain.Timestamp(t.staleFrom.Load()).Sub(wallTime))
 	}
-	if t.overdueSince >= 0 && !t.NeedsRenewal(now) {
-		deadline = min(deadline, t.overdueSince+t.renewalDelay)
+	if t.renewAt >= 0 && !t.NeedsRenewal(now) {
+		deadline = min(deadline, t.renewAt)
 	}
 	return deadline
 }

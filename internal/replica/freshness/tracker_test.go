@@ -115,3 +115,13 @@ func TestMaxAgeCoversLongIdleRounds(t *testing.T) {
 		t.Errorf("stale for %s of eight idle rounds, expected only at their end", staleDuration)
 	}
 }
+
+func TestStaleStateWithoutBlocksWaitsLongerForItsRenewal(t *testing.T) {
+	f := newTrackerFixture()
+	if f.runFor(2*maxRenewalDelay, false); f.NeedsRenewal(f.now) {
+		t.Error("a renewal is due while the network may be starting")
+	}
+	if f.runFor(maxStaleRenewalDelay, false); !f.NeedsRenewal(f.now) {
+		t.Error("no renewal is due after maxStaleRenewalDelay")
+	}
+}
