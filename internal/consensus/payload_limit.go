@@ -1,6 +1,12 @@
 package consensus
 
-import "github.com/bulrush-network/bulrush/internal/consensus/dag"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+)
 
 // A large payload slows the following rounds, whose leaders get the complaints. So validators confirm
 // a payload above basePayloadLimit only up to payloadGrowthFactor times the median of the recent ones,
@@ -8,6 +14,8 @@ import "github.com/bulrush-network/bulrush/internal/consensus/dag"
 const (
 	basePayloadLimit    = 160 << 10
 	payloadGrowthFactor = 4
+	// usualBundleBytesPerValidator is several times the share of one validator in the bundle of a timely round.
+	usualBundleBytesPerValidator, minUsualBundleBytes = 512, 64 << 10
 )
 
 // listPayloadSizes returns the payload sizes of up to comparedBlockCount blocks of the era that end in head.
@@ -26,6 +34,23 @@ func (c *Core) computePayloadLimit(parent *dag.Block) int {
 	}
 	limit := max(basePayloadLimit, payloadGrowthFactor*int(computeMedian(sizes)))
 	return min(limit, int(c.config.Network.Parameters.MaxPayloadBytes))
+}
+
+// IsBroadcastOversized reports whether a proposal of round and of size bytes exceeds the payload limit by more than
+// a usual bundle. Relaying it would delay the backup leader. After a failed turn or a forked proposal, bundles can be any size.
+func (c *Core) IsBroadcastOversized(round chain.Round, size int) bool {
+	isTimely := c.base != nil && c.base.Body.Round+1 == c.round && !c.hasTimedOut() && !c.isRepairRound()
+	if !isTimely || (round != c.round && round != c.round+1) {
+		return false
+	}
+	// The leader's parent may be one block above the head, which moves the median to the next larger size at most.
+	sizes := c.listPayloadSizes(cmp.Or(c.head, c.graph.Genesis))
+	if len(sizes) < comparedBlockCount {
+		return false
+	}
+	slices.Sort(sizes)
+	payloadLimit := max(basePayloadLimit, payloadGrowthFactor*int(sizes[comparedBlockCount/2+1]))
+	return size > payloadLimit+max(minUsualBundleBytes, usualBundleBytesPerValidator*c.validators.Len())
 }
 
 // votesForNewBlock is also true of a proposal without a block that votes for another leader's new last block.
