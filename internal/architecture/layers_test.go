@@ -23,7 +23,7 @@ var allowedImports = map[string][]string{
 	"consensus":        {"chain", "crypto", "peer/requester", "peer/tokenbucket", "peer/transport"},
 	"signing":          {"chain"},
 	"replica": {
-		"chain", "consensus", "signing", "storage", "peer/requester", "peer/scheduler", "peer/tokenbucket", "peer/transport",
+		"chain", "consensus", "signing", "storage", "peer/floodguard", "peer/requester", "peer/scheduler", "peer/tokenbucket", "peer/transport",
 	},
 	"payments":       {"chain", "crypto", "storage", "peer/transport", "replica", "rpc/api", "rpc/quota"},
 	"rpc":            {"chain", "crypto", "proto", "peer/tokenbucket", "payments/proof", "payments/transfer"},

@@ -87,7 +87,8 @@ func (r *Replica) buildPeerComponents() {
 	r.assembler, r.relayBudgets = broadcast.NewAssembler(network, r.config.Verifier), newRelayBudgets(network)
 	r.peers = consensus.NewPeers(r.validators, r.isConnected, r.random)
 	r.relayScores, r.distances = broadcast.NewRelayScores(r.self, count), newTopologyState(count)
-	*r.rules = *newRulesWatcher(r.config.Transport, r.validators)
+	*r.rules = *newRulesWatcher(requestTransport{r.config.Transport, r}, r.validators)
+	r.floodGuard.SetValidatorCount(r.validators.Len())
 	r.eraChange.checkpointRequests, r.bans.requests, r.bans.scannedEra = r.newCheckpointRequester(), r.newBanRequester(), 0
 	r.inventories.responses, r.relayLimiter = make([]*inventory, count), newRelayLimiter(count)
 	r.links, r.linkProbes = newSparseLinkState(count), linkProbeState{}

@@ -85,7 +85,7 @@ func (r *Replica) handleLinkProbeMessage(peer chain.ValidatorIndex, encoded []by
 		r.penalizePeer(transport.PeerID(peer), fmt.Errorf("link probe: %w", err))
 	case encoded[0] == kindLinkProbe:
 		if r.chargeWork(peer, 1) {
-			r.sendEncoded(peer, binary.BigEndian.AppendUint64([]byte{kindLinkProbeResponse}, sentAt))
+			r.sendResponse(transport.PeerID(peer), binary.BigEndian.AppendUint64([]byte{kindLinkProbeResponse}, sentAt))
 		}
 	case !r.isRunning || r.linkProbes.links == nil || sentAt > uint64(r.now):
 	case r.linkProbes.links[peer].recordResponse(r.now, time.Duration(sentAt)):

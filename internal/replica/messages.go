@@ -32,6 +32,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case len(encoded) == 0:
 		r.penalizePeer(peer, fmt.Errorf("%w: empty message", codec.ErrMalformed))
 	case r.deferEvent(deferredEvent{peer, encoded}):
+	case !r.links.areSparse && r.checkFlood(now, peer):
 	case r.screenEpoch(peer, encoded):
 	case encoded[0] == kindChange:
 		r.handleChange(peer, encoded[1:])
@@ -168,6 +169,7 @@ func (r *Replica) sendMessage(peer chain.ValidatorIndex, era chain.Era, message 
 }
 
 func (r *Replica) sendEncoded(peer chain.ValidatorIndex, encoded []byte) {
+	r.floodGuard.RecordRequest(r.now, transport.PeerID(peer))
 	r.config.Transport.Send(transport.PeerID(peer), transport.LaneLive, encoded)
 }
 

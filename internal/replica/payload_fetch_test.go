@@ -3,10 +3,12 @@ package replica
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
@@ -31,7 +33,7 @@ func TestStoredPayloadIsReadOffTheLoopAndChargedForItsIndex(t *testing.T) {
 	if host.sent[wire.KindPayloadResponse] != nil {
 		t.Fatal("the replica's goroutine has read the store")
 	}
-	catchup.NewServer(catchup.ServerConfig{Store: node.Store, Transport: host, Scheduler: responder.scheduler, GetReadBarrier: responder.GetReadBarrier, IsInService: responder.reads.isInService.Load}).Advance(responder.now)
+	catchup.NewServer(catchup.ServerConfig{CheckFlood: func(time.Duration, transport.PeerID) bool { return false }, Store: node.Store, Transport: host, Scheduler: responder.scheduler, GetReadBarrier: responder.GetReadBarrier, IsInService: responder.reads.isInService.Load}).Advance(responder.now)
 	_, response, err := wire.Decode(config.Network, host.sent[wire.KindPayloadResponse])
 	testutil.RequireNoError(t, err)
 	if payload := response.(*wire.PayloadResponse).Payload; len(payload) == 0 || !bytes.Equal(payload, record.Payload) {

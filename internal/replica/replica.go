@@ -16,6 +16,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
+	"github.com/bulrush-network/bulrush/internal/peer/floodguard"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -121,6 +122,7 @@ type Replica struct {
 	relayLimiter  relayLimiter
 	reads         readGuard
 	rules         *rulesWatcher
+	floodGuard    floodguard.Guard
 
 	// logState has the fields that every part reads.
 	logState

@@ -67,7 +67,7 @@ func (r *Replica) serveCoreRequest(request consensus.Request) {
 
 func (r *Replica) sendRefusal(peer chain.ValidatorIndex, class scheduler.Class, refusal *wire.Refusal) {
 	if r.scheduler.AllowsRefusal(transport.PeerID(peer), class) {
-		r.sendMessage(peer, r.era, refusal)
+		r.sendResponse(transport.PeerID(peer), wire.Encode(r.era, refusal))
 	}
 }
 

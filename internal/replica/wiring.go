@@ -32,7 +32,7 @@ func (c *Config) validateFields() error {
 func (r *Replica) NewCatchUpServer() *catchup.Server {
 	return catchup.NewServer(catchup.ServerConfig{
 		Store: r.config.Store, Executor: r.config.Application, Transport: r.config.Transport, Scheduler: r.scheduler,
-		GetReadBarrier: r.getServedBarrier, IsInService: r.reads.isInService.Load,
+		GetReadBarrier: r.getServedBarrier, IsInService: r.reads.isInService.Load, CheckFlood: r.checkFlood,
 	})
 }
 

@@ -36,6 +36,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/peer/floodguard"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -288,6 +289,9 @@ func (m *Mesh) Penalize(id transport.PeerID, cause error) {
 		target.penalty = 0
 	}
 	target.penalty = min(max(2*target.penalty, minPenalty), maxPenalty)
+	if errors.Is(cause, floodguard.ErrFlood) {
+		target.penalty = max(target.penalty, floodguard.MinBackoff)
+	}
 	target.penalizedUntil = now + target.penalty
 	target.penaltyCount++
 	m.config.Logger.Warn("peer sent invalid data", "peer", id, "backoff", target.penalty, "cause", cause)

@@ -95,6 +95,7 @@ func (f *fixture) Send(peer transport.PeerID, _ transport.Lane, encoded []byte) 
 
 func newServer(source *blockstoretest.Node, snapshots application.Executor, link transport.Transport) *Server {
 	return NewServer(ServerConfig{
+		CheckFlood:     func(time.Duration, transport.PeerID) bool { return false },
 		GetReadBarrier: func() chain.Height { return 0 }, IsInService: func() bool { return true },
 		Store: source.Store, Executor: snapshots, Transport: link,
 		Scheduler: scheduler.New(source.Chain.Network.Validators.Weights, link),

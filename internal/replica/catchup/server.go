@@ -36,6 +36,8 @@ type ServerConfig struct {
 	GetReadBarrier func() chain.Height
 	// IsInService reports whether the node takes transfers, which a response to queryCommits states.
 	IsInService func() bool
+	// CheckFlood counts a request of peer, and reports whether it must be dropped.
+	CheckFlood func(now time.Duration, peer transport.PeerID) bool
 }
 
 // subscriber is a peer that gets each new certificate with its blocks.
@@ -65,6 +67,9 @@ func NewServer(config ServerConfig) *Server {
 
 // HandleMessage takes one request. Call Advance afterwards.
 func (s *Server) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) {
+	if s.config.CheckFlood(now, peer) {
+		return
+	}
 	received, err := decodeRequest(encoded)
 	if err != nil {
 		s.config.Transport.Penalize(peer, err)

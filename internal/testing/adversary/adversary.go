@@ -137,6 +137,7 @@ var constructors = map[string]func(*Attacker) attack{
 	"framing_leader":        newFramingLeader,
 	"stuffing_leader":       newStuffingLeader,
 	"bloated_units":         newBloatedUnits,
+	"paced_flood":           newPacedFlood,
 	"packet_flood":          newPacketFlood,
 	"staggered_leader":      newStaggeredLeader,
 	"framed_relays":         newFramedRelays,

@@ -96,9 +96,10 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 	return scenario
 }
 
-// addSharedBehavior gives the attackers of one scenario in eight one of sharedBehaviors, and those of another one of leaseBehaviors.
+// addSharedBehavior gives the attackers of one scenario in eight one of sharedBehaviors, those of another one of
+// leaseBehaviors, and those of one in sixteen paced_flood.
 func (s *Scenario) addSharedBehavior(attackers []int) {
-	behaviors, isAdded := map[uint64][]string{3: leaseBehaviors, 7: sharedBehaviors}[s.Seed%8]
+	behaviors, isAdded := map[uint64][]string{3: leaseBehaviors, 5: {"paced_flood"}, 7: sharedBehaviors, 11: leaseBehaviors, 15: sharedBehaviors}[s.Seed%16]
 	if !isAdded {
 		return
 	}

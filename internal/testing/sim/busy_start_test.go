@@ -3,9 +3,10 @@ package sim
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+	"github.com/bulrush-network/bulrush/internal/peer/floodguard"
 )
 
 // The cores need several seconds for the start-up messages, and no message is lost.
@@ -23,21 +24,30 @@ func TestBusyStartRepeatsFewRequests(t *testing.T) {
 	}
 }
 
+func TestPacketFloodersAreDisconnectedAndPacedOnesAreNot(t *testing.T) {
+	t.Parallel()
+	const attackerCount, honestCount = 21, floodguard.MinValidatorCount - 21
+	for behavior, expectsPenalties := range map[string]bool{"packet_flood": true, "paced_flood": false} {
+		scenario := newDefaultTimingScenario(1, floodguard.MinValidatorCount)
+		scenario.MinDuration, scenario.StopsAtHeal = 2*time.Second, true
+		for index := range attackerCount {
+			scenario.AddAttacker(index, Attack{Behaviors: []string{behavior}})
+		}
+		result := runChecked(t, scenario)
+		requireFault(t, result, FaultKind(behavior))
+		// The reserve has room for two flooders.
+		if count := result.PenaltyCount; (count >= (attackerCount-2)*honestCount) != expectsPenalties || (count != 0) != expectsPenalties {
+			t.Errorf("%s: %d penalties, expected one for nearly each attacker at each honest node: %t", behavior, count, expectsPenalties)
+		}
+	}
+}
+
 // 50 of 300 validators send each node 20 small requests a second, and five honest validators share a core.
-func TestLongKnownIssuePacketFloodDelaysTheResumption(t *testing.T) {
+func TestLongPacketFloodDoesNotDelayTheResumption(t *testing.T) {
 	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
 		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
 	}
-	testutil.ExpectFailure(t, "a flood of small packets delays the resumption beyond 10 s", func() error {
-		scenario := GenerateAttackScenario(2300074, 300)
-		scenario.StopsAtResumption = true
-		violation := Run(scenario, Options{}).Violation
-		if violation == nil {
-			return nil
-		}
-		if violation.Check != CheckResumption {
-			t.Fatal(violation)
-		}
-		return violation
-	})
+	scenario := GenerateAttackScenario(2300074, 300)
+	scenario.StopsAtResumption = true
+	requireFault(t, runChecked(t, scenario), "request_flood")
 }

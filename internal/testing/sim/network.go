@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/floodguard"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -130,6 +132,9 @@ func (e endpoint) Penalize(peer transport.PeerID, cause error) {
 	}
 	if remote := e.findPeerNode(peer); remote != nil {
 		e.links[remote.id].refusedUntil = e.run.now + penaltyDuration
+		if errors.Is(cause, floodguard.ErrFlood) {
+			e.links[remote.id].refusedUntil = e.run.now + floodguard.MinBackoff
+		}
 		e.run.closeConnection(e.node, remote, 0)
 	}
 }

@@ -1,0 +1,101 @@
+// Package floodguard finds the validators whose unsolicited packets exhaust a node's processor.
+//
+// A packet costs CPU time before the node can judge its content, so only a disconnection ends that cost.
+// Honest validators need high rates too, but only a few at a time. So the guard limits their sum:
+//  1. Each peer has an equal share of totalRate, and one more packet for each request that it is sent.
+//  2. Beyond that it draws on a reserve of all peers.
+//  3. While the reserve is empty, a peer that has drawn maxDebt packets is a flooder.
+//  4. A flooder has no access to the reserve for suspensionDuration.
+//
+// journal/decisions/packet-floods.md has the measurements.
+package floodguard
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// Rates are in packets per second, and the other counts in packets.
+const (
+	// MinValidatorCount is the size from which the guard applies. In a smaller network, each pair exchanges packets in most rounds.
+	MinValidatorCount = 64
+	// ReserveRate is the rate at which the reserve refills.
+	ReserveRate = 150
+
+	totalRate, minShareRate = 1200, 2
+	shareBurst, maxDebt     = 16, 8
+	reserveBurst            = 300
+	suspensionDuration      = time.Minute
+	// packetInterval is the time within which the messages of one peer count as one packet, as a backlog must.
+	packetInterval = 2 * time.Millisecond
+)
+
+// MinBackoff is the least time for which a transport refuses a peer after ErrFlood. A new connection costs many packets too.
+const MinBackoff = 10 * time.Second
+
+// ErrFlood is the cause with which a flooder is disconnected.
+var ErrFlood = errors.New("its unsolicited messages exceed its share of the packet rate while the node is flooded")
+
+type peerState struct {
+	share tokenbucket.Bucket
+	// nextPacketAt is the time from which a message counts as a new packet.
+	nextPacketAt, suspendedUntil time.Duration
+}
+
+// Guard counts the packets of validators. It is safe for concurrent use.
+type Guard struct {
+	mutex   sync.Mutex
+	peers   []peerState
+	reserve tokenbucket.Bucket
+}
+
+// GetShareRate returns the rate that each of validatorCount validators may always use.
+func GetShareRate(validatorCount int) int { return max(totalRate/validatorCount, minShareRate) }
+
+// SetValidatorCount resets the guard if validatorCount has changed. The guard ignores the peers from that id on.
+func (g *Guard) SetValidatorCount(validatorCount int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if validatorCount < MinValidatorCount {
+		g.peers = nil
+	} else if validatorCount != len(g.peers) {
+		g.peers, g.reserve = make([]peerState, validatorCount), tokenbucket.New(ReserveRate, reserveBurst)
+		for index := range g.peers {
+			g.peers[index].share = tokenbucket.New(int64(GetShareRate(validatorCount)), shareBurst)
+		}
+	}
+}
+
+// RecordRequest allows the response to a request that this node sends to peer.
+func (g *Guard) RecordRequest(now time.Duration, peer transport.PeerID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if int(peer) < len(g.peers) {
+		g.peers[peer].share.ReturnTokens(now, 1)
+	}
+}
+
+// RecordMessage counts a message of peer, and returns ErrFlood if peer must be disconnected.
+func (g *Guard) RecordMessage(now time.Duration, peer transport.PeerID) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if int(peer) >= len(g.peers) || now < g.peers[peer].nextPacketAt {
+		return nil
+	}
+	state := &g.peers[peer]
+	state.nextPacketAt = now + packetInterval
+	tokenCount := state.share.CountTokens(now)
+	if tokenCount > -maxDebt {
+		state.share.TakeTokens(now, 1)
+	}
+	isSuspended := now < state.suspendedUntil
+	if tokenCount > 0 || (!isSuspended && (g.reserve.TryTakeTokens(now, 1) || tokenCount > -maxDebt)) {
+		return nil
+	}
+	state.suspendedUntil = now + suspensionDuration
+	return ErrFlood
+}

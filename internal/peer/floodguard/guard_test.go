@@ -1,0 +1,78 @@
+package floodguard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+)
+
+// countFlooders lets each of peerCount peers send rate messages a second for 10 s, and returns how many are flooders.
+func countFlooders(validatorCount, peerCount, rate int, isSolicited bool) int {
+	var guard Guard
+	guard.SetValidatorCount(validatorCount)
+	flooders := map[transport.PeerID]bool{}
+	for now := time.Second; now < 11*time.Second; now += time.Second / time.Duration(rate) {
+		for peer := range transport.PeerID(peerCount) {
+			if isSolicited {
+				guard.RecordRequest(now, peer)
+			}
+			if guard.RecordMessage(now, peer) != nil {
+				flooders[peer] = true
+			}
+		}
+	}
+	return len(flooders)
+}
+
+func TestOnlyManyUnsolicitedPeersAboveTheirSharesAreFlooders(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		validatorCount, peerCount, rate int
+		isSolicited                     bool
+		minCount, maxCount              int
+	}{
+		"all at their share":      {300, 300, GetShareRate(300), false, 0, 0},
+		"one busy peer":           {300, 1, ReserveRate, false, 0, 0},
+		"responses of all":        {300, 300, 50, true, 0, 0},
+		"small network":           {MinValidatorCount - 1, 20, 200, false, 0, 0},
+		"flood":                   {300, 40, 100, false, 39, 40},
+		"flood of slow requests":  {300, 98, 20, false, 88, 98},
+		"observers have no share": {MinValidatorCount, MinValidatorCount + 5, 100, false, MinValidatorCount - 2, MinValidatorCount},
+	} {
+		count := countFlooders(testCase.validatorCount, testCase.peerCount, testCase.rate, testCase.isSolicited)
+		if count < testCase.minCount || count > testCase.maxCount {
+			t.Errorf("%s: %d flooders, expected %d to %d", name, count, testCase.minCount, testCase.maxCount)
+		}
+	}
+}
+
+func TestBacklogCountsAsOnePacket(t *testing.T) {
+	var guard Guard
+	guard.SetValidatorCount(300)
+	for peer := range transport.PeerID(300) {
+		for range 1000 {
+			if err := guard.RecordMessage(time.Minute, peer); err != nil {
+				t.Fatalf("peer %d: %v", peer, err)
+			}
+		}
+	}
+}
+
+func TestFlooderRegainsTheReserveOnlyAfterItsSuspension(t *testing.T) {
+	var guard Guard
+	guard.SetValidatorCount(300)
+	now := time.Second
+	countUntilFlood := func() (count int) {
+		for ; guard.RecordMessage(now, 0) == nil; count++ {
+			now += packetInterval
+		}
+		return count
+	}
+	first := countUntilFlood()
+	now += MinBackoff
+	suspended := countUntilFlood()
+	now += suspensionDuration
+	if later := countUntilFlood(); first < reserveBurst || suspended > shareBurst+1 || later < reserveBurst {
+		t.Errorf("bursts of %d, %d and %d, expected the reserve of %d in the first and the last only", first, suspended, later, reserveBurst)
+	}
+}
