@@ -179,7 +179,7 @@ func (c *Core) requestExecution(target *dag.Block) {
 func (c *Core) GetHead() *dag.Block { return c.head }
 
 // IsCollecting reports whether the node collects units or entries for its next proposal.
-func (c *Core) IsCollecting() bool { return c.isCollecting() || c.leadsNextEra() }
+func (c *Core) IsCollecting() bool { return c.isCollecting() || c.LeadsNextEra() }
 
 // IsCollectingUnits is IsCollecting without the first leader of the next era.
 func (c *Core) IsCollectingUnits() bool { return c.isCollecting() }

@@ -78,7 +78,8 @@ func (c *Core) FindNextEraLeader() (leader chain.ValidatorIndex, found bool) {
 	return getFirst(c.nextEra.leaders)
 }
 
-func (c *Core) leadsNextEra() bool {
+// LeadsNextEra reports whether FindNextEraLeader returns this node.
+func (c *Core) LeadsNextEra() bool {
 	leader, found := c.FindNextEraLeader()
 	return found && leader == c.config.Self
 }

@@ -91,5 +91,5 @@ func (c *Core) GetRecentUnits(roundCount int) []UnitView {
 
 // IsLeading reports whether the validators wait for this node's proposal, or will after the proposal of the current round.
 func (c *Core) IsLeading() bool {
-	return c.isCollecting() || c.leadsNextRound || c.leadsNextEra()
+	return c.isCollecting() || c.leadsNextRound || c.LeadsNextEra()
 }

@@ -193,7 +193,7 @@ func (r *Replica) rotateEra(checkpoint *chain.Checkpoint, isSynchronized bool) {
 	}
 	start := r.config.Network.GetEraStart(checkpoint)
 	r.signing.EnterEra(r.now, start)
-	r.rewriteLog()
+	r.startEraLog(previous)
 	// Even after a failure, the core must be of the replica's validator set.
 	if r.createCore(previous); r.err != nil {
 		return

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
 // maxCheckpointDelay limits the time for which the store lacks the checkpoint of the running era.
@@ -34,6 +36,16 @@ func (r *Replica) advanceEraStorage() {
 		}
 	case head != nil && head.IsLastOfEra() && head.ID == lastCommit.BlockID && r.eraChange.storage.syncedHeight < head.Height && !r.core.IsCollectingUnits():
 		r.startStoreSync(func() {})
+	}
+}
+
+// startEraLog is step 2. previous is the core that has completed the checkpoint, or nil.
+// All validators wait for the era's first leader, which therefore leaves the old records in its files for one era.
+func (r *Replica) startEraLog(previous *consensus.Core) {
+	if previous != nil && previous.LeadsNextEra() {
+		r.replaceLogRecords((*wal.Log).Supersede)
+	} else {
+		r.rewriteLog()
 	}
 }
 

@@ -329,11 +329,14 @@ func (r *Replica) listIdentityRecords() (records [][]byte, err error) {
 }
 
 // rewriteLog durably replaces the log by an era record of the current state.
-func (r *Replica) rewriteLog() {
+func (r *Replica) rewriteLog() { r.replaceLogRecords((*wal.Log).Rotate) }
+
+// replaceLogRecords is rewriteLog with another method for a log that exists.
+func (r *Replica) replaceLogRecords(replace func(*wal.Log, ...[]byte) error) {
 	identityRecords, err := r.listIdentityRecords()
 	records := slices.Concat([][]byte{r.encodeEraRecord(r.config.Network, r.config.PublicKey)}, r.listFinalityRecords(), identityRecords)
 	if err == nil && r.log != nil {
-		err = r.log.Rotate(records...)
+		err = replace(r.log, records...)
 	} else if err == nil {
 		if err = wal.CreateLog(r.config.FS, r.config.Directory, records...); err == nil {
 			r.log, err = wal.OpenLog(r.config.FS, r.config.Directory, func([]byte) error { return nil })
