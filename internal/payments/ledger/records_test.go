@@ -110,7 +110,7 @@ func checkFindAccounts(t *testing.T, blocks testChain, l *Ledger) {
 		sender := blocks[40].accounts[transfers[position].Sender]
 		expected := TransferAccounts{AccountIndex(position % accountCount), NoAccount, sender.balance}
 		if transfers[position].Sender == transfer.TreasuryAddress {
-			expected.SenderSpendable = 0
+			expected.SenderIndex = NoAccount // No change has approved this transfer.
 		}
 		if found != expected {
 			t.Fatalf("accounts of transfer %d are %+v, expected %+v", position, found, expected)
