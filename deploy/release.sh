@@ -14,7 +14,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 # A clone excludes uncommitted changes and lets the Go toolchain record the version.
 git clone --quiet "$repository" "$staging_directory/source"
 cd "$staging_directory/source"
-version=$(git describe --tags --always)
+version=$(go run -buildvcs=true ./cmd/bulrush version | cut -d ' ' -f 2)
 
 archives=()
 for platform in "${platforms[@]}"; do

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -70,17 +69,4 @@ func loadFaucet(opened *home.Home) (*rpc.FaucetConfig, error) {
 		return nil, fmt.Errorf("api.faucet_key_file: %w", err)
 	}
 	return &rpc.FaucetConfig{Key: key, Amount: uint64(settings.FaucetAmount), GrantsPerHour: settings.FaucetGrantsPerHour}, nil
-}
-
-// loadTLSConfig returns nil if the API uses plain HTTP.
-func loadTLSConfig(opened *home.Home) (*tls.Config, error) {
-	settings := &opened.Config.API
-	if settings.TLSKeyFile == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(opened.GetPath(settings.TLSCertificateFile), opened.GetPath(settings.TLSKeyFile))
-	if err != nil {
-		return nil, fmt.Errorf("api.tls_certificate_file and api.tls_key_file: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
 }

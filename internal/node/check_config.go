@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"strconv"
 	"strings"
@@ -22,7 +23,7 @@ import (
 func CheckReferences(directory string, settings config.Config) error {
 	unlocked := &home.Home{Directory: directory, Config: settings}
 	_, faucetErr := loadFaucet(unlocked)
-	_, tlsErr := loadTLSConfig(unlocked)
+	_, tlsErr := loadTLSConfig(unlocked, slog.Default())
 	var genesisErr, keyErr error
 	unlocked.Genesis, unlocked.Network, genesisErr = genesis.LoadDocument(unlocked.GetPath(genesis.FileName))
 	if genesisErr == nil {

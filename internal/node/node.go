@@ -14,7 +14,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -329,12 +328,4 @@ func sendSignal(signal chan struct{}) {
 	case signal <- struct{}{}:
 	default:
 	}
-}
-
-// GetVersion returns the module version that the Go toolchain recorded in the executable.
-func GetVersion() string {
-	if information, found := debug.ReadBuildInfo(); found && information.Main.Version != "" {
-		return information.Main.Version
-	}
-	return "(devel)"
 }

@@ -78,7 +78,7 @@ func (n *node) newAPIServer() (*http.Server, error) {
 	}
 	maxConnections, connectionsErr := reserveDescriptors(n.home, n.logger)
 	faucet, faucetErr := loadFaucet(n.home)
-	tlsConfig, tlsErr := loadTLSConfig(n.home)
+	tlsConfig, tlsErr := loadTLSConfig(n.home, n.logger)
 	if err := errors.Join(connectionsErr, faucetErr, tlsErr); err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ type keyFile struct {
 	Seed      string          `json:"seed"`
 }
 
-// Load reads a key file. It refuses a file that the group or other users can access.
+// Load reads a key file. It refuses a file that other users can access, as isPrivateMode decides.
 func Load(path string) (*PrivateKey, error) {
 	content, err := readPrivateFile(path)
 	if err != nil {
@@ -55,10 +55,15 @@ func readPrivateFile(path string) ([]byte, error) {
 	if info.IsDir() {
 		return nil, fmt.Errorf("%s is a directory", path)
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+	if mode := info.Mode().Perm(); !isPrivateMode(mode, getOwnerID(info), os.Geteuid()) {
 		return nil, fmt.Errorf("%s has mode %04o, so other users can access it; run: chmod 600 %s", path, mode, path)
 	}
 	return io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+}
+
+// isPrivateMode permits the group only if root has given the file to another user through it, as container platforms mount a secret.
+func isPrivateMode(mode os.FileMode, ownerID, userID int) bool {
+	return mode&0o077 == 0 || (mode&0o007 == 0 && ownerID == 0 && userID != 0)
 }
 
 func decodeKeyFile(content []byte) (*PrivateKey, error) {
