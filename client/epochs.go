@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,7 +164,24 @@ func (c *Client) followEpochs(ctx context.Context, source *node, message *bulrus
 	if len(signatures) == 0 {
 		signatures = message.GetSummitProof()
 	}
-	history, epoch := c.epochs.history, chain.ReadCommit(codec.NewReader(signatures)).Epoch
+	return c.fetchEpoch(ctx, source, chain.ReadCommit(codec.NewReader(signatures)).Epoch, threshold)
+}
+
+// checkThreshold fails with ErrThresholdUnreachable if no new block can be final at threshold.
+func (c *Client) checkThreshold(ctx context.Context, threshold Percent) error {
+	history, epoch := c.epochs.history, c.getLatestNetwork().Epoch
+	if history.CheckThreshold(epoch, threshold) == nil {
+		return nil
+	}
+	_, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (bool, error) {
+		return true, cmp.Or(c.fetchEpoch(ctx, target, epoch, threshold), history.CheckThreshold(epoch, threshold))
+	})
+	return err
+}
+
+// fetchEpoch fetches the transitions up to epoch that are missing or below threshold.
+func (c *Client) fetchEpoch(ctx context.Context, source *node, epoch Epoch, threshold Percent) error {
+	history := c.epochs.history
 	anchorEpoch, entries := history.GetAnchor().Epoch, history.ListEntries()
 	// A node raises the threshold of a transition during the epoch's first era.
 	firstEpoch := slices.IndexFunc(entries, func(entry *membership.Entry) bool {
@@ -179,7 +197,7 @@ func (c *Client) followEpochs(ctx context.Context, source *node, message *bulrus
 	if err := c.fetchTransitions(ctx, source, Epoch(firstEpoch)); err != nil {
 		return err
 	}
-	_, err = history.GetEntry(epoch)
+	_, err := history.GetEntry(epoch)
 	return markMalformed(err)
 }
 

@@ -160,5 +160,9 @@ func TestThresholdAboveATransitionIsAnError(t *testing.T) {
 		if _, _, err := client.GetProof(t.Context(), signed.ComputeID(ledger.Network.ChainID), rpctest.Threshold+1); !errors.Is(err, ErrThresholdUnreachable) {
 			t.Errorf("error is %v, expected ErrThresholdUnreachable", err)
 		}
+		wallet := client.NewWallet(rpctest.DeriveKey("account", 0).ToEd25519())
+		if result, err := wallet.Send(t.Context(), signed.Recipient, 1, SubmitOptions{Threshold: rpctest.Threshold + 1}); !errors.Is(err, ErrThresholdUnreachable) {
+			t.Errorf("the payment has the result %+v and the error %v, expected ErrThresholdUnreachable", result, err)
+		}
 	})
 }

@@ -123,6 +123,9 @@ func (w *Wallet) signPayment(ctx context.Context, payment Payment, options Submi
 		return Transfer{}, err
 	}
 	reading, err := w.waitForChainClock(ctx, options)
+	if err == nil && options.Threshold <= MaxThreshold {
+		err = w.client.checkThreshold(ctx, options.Threshold)
+	}
 	if err != nil {
 		return Transfer{}, err
 	}
