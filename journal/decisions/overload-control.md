@@ -43,7 +43,7 @@ An [earlier entry](mempool.md) rejected a target for the round's duration, becau
 | --- | --- |
 | The node's own processing time | Not built. It differs between leaders, and misses the links. |
 | A regression of interval on size | Not built. Saturated blocks all have one size, and a long interval also causes a large block. |
-| The median rate of five large blocks, from block times, times 400 ms or three intervals of small blocks | Chosen. All validators agree, and false times of a minority do not move it. |
+| The median rate of five large blocks, from block times, times a target of 400 ms (now 333) or three intervals of small blocks | Chosen. All validators agree, and false times of a minority do not move it. |
 
 We first took the small blocks' interval as the fixed cost. On the small network a block of 160 KiB already takes 290 ms, the target rose, and the median wait with it, to 4 s. The interval is now discounted by up to half.
 
@@ -62,6 +62,16 @@ The model's burst has the p99 of one FIFO queue within 5%, which leader timeouts
 | 36,000/s, refusals abandoned: accepted p50, p99 | 3.6 s, 8.3 s | 2.2 s, 4.3 s |
 | the same: ordered per second, longest gap | 7,100, 6.0 s | 7,300, 1.8 s |
 
+On the testbed's slow machines, `overload` then had 11,800/s with an accepted p50 of 2.2 s and a p99 of 4.4 s, against 9.2 s before. We inferred that the batches of slow nodes miss the leaders,
+and gave the model one such node in five, which misses two leaders in three:
+
+| change, each on top of the last kept one | p50 | p99 |
+| --- | ---: | ---: |
+| none | 1.5 s | 5.6 s |
+| a batch and its stated backlog grow with each missed block (kept) | 1.6 s | 3.9 s |
+| the capacity follows only the node's own throughput; it tripled the burst's refusals | 1.5 s | 3.8 s |
+| a target of 333 ms, for 3% of the throughput (kept) | 1.3 s | 3.7 s |
+
 ## Readers
 
 Readers had 3.75% of a busy validator at any rate. One that fell out of the block cache also paid for decoding, so it stayed behind.
@@ -79,5 +89,10 @@ Three of the 15 return after 20 s, at 22,000/s with the AVX2 verifier, which sat
 
 Nice 10 is 2.5% of a saturated core, and keeping pace with the chain takes about 3%. Within one era the core fetched and executed the backlog itself, with every signature check: 12 blocks in 5 s,
 against 72 in 3 s for catch-up. The last run took the path across eras, so it does not show that change's gain.
+
+The same priority explains the slowest validators of `catch-up-storm` on the testbed: 7 s to open the stores and 39 s to vote, where others took 0.3 s and 7 s.
+
+An archive could not follow 22,000/s. Its window is in bytes and halves when responses slow down, but a saturated validator responds only between long steps, and one block exceeds the smallest window.
+Six blocks may now always be in transit. With blocks of 600 KiB every 200 ms and responses within 0.7 s, the greatest lag of six seeds fell from 2.8 to 11 s, and growing, to 1.6 to 2.2 s.
 
 We guessed that a starting node's time slice of 20 ms delays its neighbours. Beside four periodic tasks on one core, a busy process at nice 10 added 1 to 3 ms to their mean response time. `SCHED_BATCH` with a slice of 0.5 ms added 5 to 8 ms.

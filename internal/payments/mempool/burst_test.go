@@ -26,6 +26,8 @@ type loadModel struct {
 	// entryNodeCount is validatorCount by default.
 	entryNodeCount  int
 	abandonsRefused bool
+	// One node in latePeriod is on a slow machine, and two thirds of its batches miss the leader.
+	latePeriod int
 	// The load lasts for duration, after modelWarmup at warmupPerSecond.
 	duration        time.Duration
 	warmupPerSecond int
@@ -103,6 +105,8 @@ func (m loadModel) runPools(tb testing.TB) loadResult {
 	network := pooltest.NewNetwork(tb, m.validatorCount)
 	network.Parameters.MaxPayloadBytes, network.Parameters.ExpiryWindowSeconds = uint32(m.blockCapacity*typicalEntryBytes), modelExpirySeconds
 	c, traffic := newCluster(tb, network, m.accountCount), pooltest.NewTraffic(m.accountCount)
+	random := rand.New(rand.NewPCG(2, 2))
+	c.isLate = func(node int) bool { return m.latePeriod != 0 && node%m.latePeriod == 0 && random.IntN(3) != 0 }
 	type resend struct {
 		transfer.Transfer
 		at time.Duration

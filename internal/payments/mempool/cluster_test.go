@@ -34,6 +34,8 @@ type cluster struct {
 	droppedCount int
 	// forwardedCount is the number of transfers that the last leader was sent.
 	forwardedCount int
+	// isLate, if set, reports whether the batch of node misses the leader.
+	isLate func(node int) bool
 }
 
 func newUnlimitedBudget() *Budget { return NewBudget(func() time.Time { return time.Unix(0, 0) }) }
@@ -115,7 +117,7 @@ func (c *cluster) proposeHonestly() *ledger.Payload {
 		if node == leader {
 			continue
 		}
-		if encoded := pool.CollectForward(c.unexecuted); encoded != nil {
+		if encoded := pool.CollectForward(c.unexecuted); encoded != nil && (c.isLate == nil || !c.isLate(node)) {
 			batch, _ := unwrapBatch(encoded)
 			c.forwardedCount += batch.count
 			c.forwardBatch(leader, node, encoded)

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
@@ -53,15 +54,33 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 		return !queued.isInBlock && !p.holds.isHeld(queued) && !queued.IsExpired(blockTime)
 	})
 	limit := p.congestion.payloadLimit / typicalEntryBytes
+	statedCount := len(covered)
 	if isForwarded {
-		limit = p.congestion.getBatchLimit(len(covered))
+		factor := 1 + p.misses.countMissedBlocks(covered, p.executedHeight)
+		limit, statedCount = min(factor*p.congestion.getBatchLimit(len(covered)), limit, maxForwardLimit), factor*statedCount
 	}
 	entries = orderEntries(covered, overdrafts, limit)
 	p.topUpLimit = max(0, p.topUpLimit-len(entries))
 	if isForwarded {
 		p.stats.ForwardedTotal += uint64(len(entries))
 	}
-	return entries, max(0, len(covered)-limit)
+	return entries, max(0, statedCount-min(len(covered), limit))
+}
+
+// missCounter counts the blocks that have taken nothing from the pool, as when a slow node's batches miss the leaders.
+// Such a node forwards and states a multiple of the usual, so that one block makes up for the missed ones.
+type missCounter struct {
+	// oldest has been the first waiting entry since height.
+	oldest *entry
+	height chain.Height
+}
+
+func (m *missCounter) countMissedBlocks(waiting []*entry, executedHeight chain.Height) int {
+	const maxMissedBlocks = 3
+	if len(waiting) > 0 && waiting[0] != m.oldest {
+		m.oldest, m.height = waiting[0], executedHeight
+	}
+	return int(min(executedHeight-m.height, maxMissedBlocks))
 }
 
 // listWaiting returns the entries that isWaiting selects, in the order of admission. It requires the lock.

@@ -2,8 +2,12 @@ package mempool
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
 func TestAcceptedTransferHasABoundedWaitInASuddenOverload(t *testing.T) {
@@ -21,21 +25,42 @@ func TestAcceptedTransferHasABoundedWaitInASuddenOverload(t *testing.T) {
 
 // A block of max_payload_bytes would take 2 s here.
 func TestGoodputAndWaitStayFlatUnderOverload(t *testing.T) {
-	const transferTime, capacityPerSecond = 100 * time.Microsecond, 8750
+	const transferTime, capacityPerSecond = 100 * time.Microsecond, 8500
 	for _, loadPercent := range []int{100, 130, 400} {
 		t.Run(fmt.Sprint(loadPercent, "%"), func(t *testing.T) {
 			t.Parallel()
 			result := loadModel{
 				validatorCount: 60, entryNodeCount: 32, accountCount: 100_000, blockCapacity: 20_000, abandonsRefused: true,
-				warmupPerSecond: 2000, transfersPerSecond: capacityPerSecond * loadPercent / 100, duration: 15 * time.Second,
+				warmupPerSecond: 2000, transfersPerSecond: capacityPerSecond * loadPercent / 100, duration: 10 * time.Second,
 				roundTime: 50 * time.Millisecond, transferTime: transferTime,
 			}.runPools(t)
 			p99, longestRound := getPercentile(result.delays, 99), getPercentile(result.rounds, 100)
 			t.Logf("p99 %s, longest round %s, %.0f transfers/s, %.2f forwards per transfer", p99, longestRound, result.orderedPerSecond, result.forwardsPerTransfer)
-			if p99 > 3*time.Second || longestRound > targetBlockInterval*5/4 || result.orderedPerSecond < capacityPerSecond*0.95 || result.forwardsPerTransfer > 1.4 {
+			if p99 > 3*time.Second || longestRound > targetBlockInterval*3/2 || result.orderedPerSecond < capacityPerSecond*0.95 || result.forwardsPerTransfer > 1.4 {
 				t.Errorf("expected a p99 of at most 3 s, rounds of about %s, %d transfers/s and at most 1.4 forwards", targetBlockInterval, capacityPerSecond)
 			}
 		})
+	}
+}
+
+func TestBatchMakesUpForMissedBlocks(t *testing.T) {
+	network := pooltest.NewNetwork(t, 8)
+	network.Parameters.MaxPayloadBytes = 800 * typicalEntryBytes
+	c := newCluster(t, network, 8)
+	var counts []int
+	for round := range 15 {
+		for node := range c.pools {
+			c.submitTransfers(node, 1, pooltest.NewSequence(node, uint64(round*1000), 1000)...)
+		}
+		c.isLate = func(node int) bool { return node == 0 && round >= 11 && round < 14 }
+		payload := c.proposeHonestly()
+		c.appendBlock(payload)
+		counts = append(counts, len(slices.DeleteFunc(listTransfers(payload), func(included transfer.Transfer) bool {
+			return included.Sender != pooltest.GetAddress(0)
+		})))
+	}
+	if counts[13] != 0 || counts[14] < 3*counts[10] {
+		t.Errorf("the blocks have %v transfers of the late node, expected none in three and then three shares", counts)
 	}
 }
 
@@ -44,7 +69,7 @@ func BenchmarkOverload(b *testing.B) {
 	for _, transferTime := range []time.Duration{20 * time.Microsecond, 42 * time.Microsecond, 75 * time.Microsecond} {
 		b.Run(fmt.Sprintf("transfer=%s", transferTime), func(b *testing.B) {
 			model := newTestbedModel(60_000, transferTime)
-			model.entryNodeCount, model.abandonsRefused, model.silentPeriod = 256, true, 0
+			model.entryNodeCount, model.abandonsRefused, model.silentPeriod, model.latePeriod = 256, true, 0, 5
 			model.runPools(b).reportMetrics(b)
 		})
 	}

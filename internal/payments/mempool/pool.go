@@ -91,6 +91,7 @@ type Pool struct {
 	// Only the loop writes these and executedHeight, so the loop reads them without the lock.
 	congestion congestion
 	clock      blockClock
+	misses     missCounter
 
 	queuedCount atomic.Int64
 }

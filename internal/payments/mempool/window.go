@@ -18,7 +18,7 @@ const (
 	windowGrowthDivisor = 16
 
 	// A full block should take targetBlockInterval, or baseIntervalFactor times as long as a small one if that is more.
-	targetBlockInterval = 400 * time.Millisecond
+	targetBlockInterval = time.Second / 3
 	baseIntervalFactor  = 3
 	// The rate is the median of rateSampleCount blocks, and the base interval the lower quartile of baseSampleCount.
 	rateSampleCount = 5

@@ -108,7 +108,9 @@ func (c *Client) getWindowTime() time.Duration {
 	return max(c.window.lastResponseTime, c.window.fullResponseTime)
 }
 
-func (c *Client) hasCredit() bool { return c.requestedBytes < c.window.bytes }
+func (c *Client) hasCredit() bool {
+	return c.requestedBytes < c.window.bytes || (c.snapshot == nil && c.requestedBytes < minWindowBlocks*c.averageRecordSize)
+}
 
 // addRequest opens a request, unless it is open. It is retried until it has a useful response or is removed.
 func (c *Client) addRequest(key request, expectedBytes int) {

@@ -8,6 +8,9 @@ import (
 const (
 	minWindowBytes = 256 << 10
 	maxWindowBytes = 4 << 20
+	// minWindowBlocks are in transit whatever their size. A saturated validator responds about once per
+	// block interval, and the variance of that shrinks the window, so fewer would not keep up with the chain.
+	minWindowBlocks = 6
 	// minWindowSampleCount is the least number of responses between two changes of the window.
 	minWindowSampleCount = 4
 	// toleratedDelay is the queueing delay that the window allows, beside half of the base response time.
