@@ -67,6 +67,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [What the redesign gained on real machines](decisions/network-results.md)
 - [A few observers took the read limit and all slots](decisions/observer-shares.md)
 - [A URL is not a node](decisions/one-call-per-read.md)
+- [Overload control by time](decisions/overload-control.md)
 - [One pacemaker](decisions/pacemaker.md)
 - [Equal payments got each other's results](decisions/payment-attribution.md)
 - [The peer send path](decisions/peer-send-path.md)
