@@ -53,7 +53,8 @@ func deriveDeposits(t *testing.T, ledger *rpctest.Chain, addresses ...Address) (
 
 func TestDepositsMatchTheBlocks(t *testing.T) {
 	runCases(t, testChains, func(t *testing.T, createChain func(*testing.T) *rpctest.Chain) {
-		ledger, addresses := createChain(t), []Address{getTestAddress(1), getTestAddress(3), {1}}
+		ledger, addresses := createChain(t), make([]Address, api.MaxDepositAddresses)
+		addresses[0], addresses[len(addresses)-1] = getTestAddress(1), getTestAddress(3)
 		appendRandomBlocks(ledger, rand.New(rand.NewPCG(5, 6)), 40, func() {})
 		var largeBlock []transfer.Transfer
 		for paymentID := range uint64(api.MaxHistoryLimit + 1) {

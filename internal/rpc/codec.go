@@ -18,7 +18,15 @@ import (
 // count the elements before they decode.
 const maxRequestElements = api.MaxSubmitCount + 16
 
-var errTooManyElements = fmt.Errorf("the request has too many elements, expected at most %d transfers", api.MaxSubmitCount)
+var errTooManyElements = fmt.Errorf("the request has too many elements, expected at most %d transfers or %d addresses", api.MaxSubmitCount, api.MaxDepositAddresses)
+
+// getElementLimit returns the limit for message, and whether its elements are addresses instead of objects.
+func getElementLimit(message proto.Message) (limit int, hasAddresses bool) {
+	if _, hasAddresses = message.(interface{ GetAddresses() []string }); hasAddresses {
+		return api.MaxDepositAddresses + 16, true
+	}
+	return maxRequestElements, false
+}
 
 func toMessage(value any) (proto.Message, error) {
 	message, isMessage := value.(proto.Message)
@@ -53,7 +61,7 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	if len(data) == 0 {
 		return errors.New("the request body is empty, expected a JSON object such as {}")
 	}
-	if countObjects(data) > maxRequestElements {
+	if limit, hasAddresses := getElementLimit(message); countObjects(data) > limit || (hasAddresses && bytes.Count(data, []byte(",")) > limit) {
 		return errTooManyElements
 	}
 	if err := protojson.Unmarshal(data, message); err != nil {
@@ -102,12 +110,13 @@ func (binaryCodec) Unmarshal(data []byte, value any) error {
 	if err != nil {
 		return err
 	}
+	limit, _ := getElementLimit(message)
 	for remaining, fieldCount := data, 0; len(remaining) > 0; fieldCount++ {
 		_, _, size := protowire.ConsumeField(remaining)
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		if fieldCount == maxRequestElements {
+		if fieldCount == limit {
 			return errTooManyElements
 		}
 		remaining = remaining[size:]

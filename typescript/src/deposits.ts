@@ -87,35 +87,37 @@ export class DepositReader {
     const { nodeSet } = this.chain;
     const countRequiredPages = (prunedCount: number) => Math.min(CONFIRMATION_COUNT, Math.floor((nodeSet.nodes.length - prunedCount) / 2) + 1);
     let requiredCount = countRequiredPages(0);
-    const pages = await nodeSet.queryNodes((node, signal) => this.#readPage(node, from, signal), {
+    const verified = new Map<string, FinalResult>();
+    const ends = await nodeSet.queryNodes((node, signal) => this.#readPage(node, from, verified, signal), {
       // With a fixed order, one node could hold the stream back with short pages.
       candidates: nodeSet.listCandidates(shuffleNodes(nodeSet.nodes)),
       signal: this.options.signal, initialCount: requiredCount, hedgeDelayMs: 1.5 * WAIT_MS, stragglerTimeoutMs: PAGE_TIMEOUT_MS,
       isComplete: (values, errors) => values.length >= (requiredCount = countRequiredPages(errors.filter(isPruned).length)),
     });
-    if (pages.length < requiredCount) throw new Error(`${pages.length} nodes have served the deposits from height ${from.height}, expected ${requiredCount}`);
-    const [next] = pages.map((page) => page.next).sort(comparePositions) as [Position];
-    const byId = new Map(pages.flatMap((page) => page.deposits).map((deposit) => [deposit.id, deposit]));
-    return { deposits: [...byId.values()].filter((deposit) => comparePositions(deposit, next) < 0).sort(comparePositions), next };
+    if (ends.length < requiredCount) throw new Error(`${ends.length} nodes have served the deposits from height ${from.height}, expected ${requiredCount}`);
+    const [next] = ends.sort(comparePositions);
+    return { deposits: [...verified.values()].filter((deposit) => comparePositions(deposit, next) < 0).sort(comparePositions), next };
   }
 
-  async #readPage(node: ApiNode, from: Position, signal: AbortSignal): Promise<DepositPage> {
+  /** Adds the deposits of node to verified, which is keyed by position so that each is checked once. It returns the end of the page. */
+  async #readPage(node: ApiNode, from: Position, verified: Map<string, FinalResult>, signal: AbortSignal): Promise<Position> {
     const { thresholdPercent } = this;
     const response = await node.service.readDeposits({
       addresses: [...this.#addresses], from: { height: BigInt(from.height), index: from.index }, thresholdPercent, waitMs: WAIT_MS, withPath: true,
     }, { signal });
     const next = { height: parseInteger("next.height", response.next?.height), index: response.next?.index ?? 0 };
     if (comparePositions(next, from) <= 0) throw new Error(`the node has no final block at height ${from.height}`);
-    const deposits = [];
     // One certificate usually covers the next heights too, so the proofs are fetched in sequence.
     for (const entry of response.entries) {
       signal.throwIfAborted();
       const commit = await this.chain.proveCommit(parseInteger("height", entry.height), thresholdPercent, node);
+      const key = `${commit.height} ${entry.index}`;
+      if (verified.has(key)) continue;
       const deposit = verifyInclusion(this.chain.network, commit, decodeInclusion(entry));
       const isRequested = deposit.outcome === "applied" && deposit.sender !== deposit.recipient && this.#addresses.has(deposit.recipient);
       requireCondition(isRequested && comparePositions(from, deposit) <= 0, `transfer ${deposit.id} is no requested deposit`);
-      deposits.push(deposit);
+      verified.set(key, deposit);
     }
-    return { deposits, next };
+    return next;
   }
 }

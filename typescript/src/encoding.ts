@@ -25,7 +25,7 @@ export function requireCondition(condition: unknown, message: string): asserts c
 }
 
 export function computeHash(domain: number, ...parts: Uint8Array[]): Uint8Array {
-  return sha256(concatBytes(Uint8Array.of(domain), ...parts));
+  return parts.reduce((hash, part) => hash.update(part), sha256.create().update(Uint8Array.of(domain))).digest();
 }
 
 export function compareBytes(left: Uint8Array, right: Uint8Array): number {
