@@ -87,6 +87,8 @@ type epochTracker struct {
 
 	mutex       sync.Mutex
 	confirmedAt Timestamp
+	// trustedEpoch is the latest epoch that was known within the trust period. Later ones may come from one node alone.
+	trustedEpoch Epoch
 	// forkErr ends all verification: two nodes have certified branches, and either may be that of retired keys.
 	forkErr error
 }
@@ -102,13 +104,15 @@ func (t *epochTracker) extendTrust(confirmedAt Timestamp) {
 	t.confirmedAt = max(t.confirmedAt, min(confirmedAt, types.NewTimestamp(time.Now())))
 }
 
-func (t *epochTracker) checkTrust() error {
+// checkTrust also returns trustedEpoch, which it advances within the trust period.
+func (t *epochTracker) checkTrust() (Epoch, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.forkErr != nil {
-		return t.forkErr
+	err := cmp.Or(t.forkErr, t.history.CheckTrustPeriod(t.confirmedAt, types.NewTimestamp(time.Now())))
+	if err == nil {
+		t.trustedEpoch = t.history.GetLatest().Network.Epoch
 	}
-	return t.history.CheckTrustPeriod(t.confirmedAt, types.NewTimestamp(time.Now()))
+	return t.trustedEpoch, err
 }
 
 // getLatestNetwork returns the latest known epoch, which covers every proved commit.
@@ -128,9 +132,10 @@ func (c *Client) FetchLatestEpoch(ctx context.Context) (*EpochInfo, error) {
 
 // confirmLatestEpoch follows the highest epoch of several nodes. One honest, current node disproves the branch of a retired quorum.
 func (c *Client) confirmLatestEpoch(ctx context.Context) error {
-	tracker, firstEpoch := c.epochs, c.getLatestNetwork().Epoch+1
+	tracker := c.epochs
+	trustedEpoch, _ := tracker.checkTrust()
 	responses, err := collectResponses(ctx, c.Inspector, queryPolicy{count: confirmationCount}, nil, func(ctx context.Context, target *node) (bool, error) {
-		err := c.fetchTransitions(ctx, target, firstEpoch)
+		err := c.fetchTransitions(ctx, target, trustedEpoch+1)
 		if fork, found := errors.AsType[*membership.ForkError](err); found && fork.Epoch > tracker.history.GetAnchor().Epoch {
 			tracker.mutex.Lock()
 			defer tracker.mutex.Unlock()
@@ -138,7 +143,7 @@ func (c *Client) confirmLatestEpoch(ctx context.Context) error {
 		}
 		return true, err
 	})
-	if trustErr := tracker.checkTrust(); err == nil && (!errors.Is(trustErr, ErrAnchorExpired) || (tracker.isAnchorExplicit && len(responses) < 2)) {
+	if _, trustErr := tracker.checkTrust(); err == nil && (!errors.Is(trustErr, ErrAnchorExpired) || (tracker.isAnchorExplicit && len(responses) < 2)) {
 		return trustErr
 	} else if err == nil {
 		tracker.extendTrust(types.MaxTimestamp)
@@ -148,7 +153,7 @@ func (c *Client) confirmLatestEpoch(ctx context.Context) error {
 
 // followEpochs fetches the transitions that the verification of message at threshold needs. source has sent message.
 func (c *Client) followEpochs(ctx context.Context, source *node, message *bulrushv1.CommitChain, threshold Percent) error {
-	err := c.epochs.checkTrust()
+	_, err := c.epochs.checkTrust()
 	if errors.Is(err, ErrAnchorExpired) {
 		_, err, _ = c.epochs.queries.Do("", func() (any, error) {
 			ctx, cancel := context.WithTimeout(c.lifetime, DefaultTimeout)

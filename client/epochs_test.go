@@ -125,6 +125,9 @@ func TestTwoCertifiedBranchesNeedALaterAnchor(t *testing.T) {
 		honest.AdvanceTime(0)
 		retired.AdvanceTime(0)
 		client := startAnchoredClient(t, Anchor{}, retired, honest)
+		// A node can make the client fetch its transitions alone, such as by refusing a fee.
+		preferFirstNode(client)
+		expectNoError(t, client.fetchTransitions(t.Context(), client.readNode.Load(), 1))
 		for range 2 {
 			if _, err := client.GetFinalHeight(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "different branches") {
 				t.Errorf("error is %v, expected different branches", err)

@@ -51,5 +51,7 @@ Flooding a record takes 90,000 messages at 300 validators, and a start has 300 r
 - A first-era certificate was checked by its era id alone. A test with the right id and another era number found it.
 - The verifier first required the transition that a last block announces. The summit proof of that block exists a round before the transition, so honest nodes would have been blamed.
 - After a fee increase, the client blamed the nodes that refused its old fee. It now asks for transitions first.
+- After the trust period, the check across nodes began at the latest known epoch. One node could first plant a forged branch by refusing a fee, and the others were never asked for those epochs.
+- An unsigned change of 128 KiB made the consensus loop decompress 4,000 keys before it checked the authority.
 - A relayed record with a loopback address was stored but not applied, so the validator's own hello was no longer new.
 - Address messages took the kind of membership changes, and the mesh swallowed those. Only the test on real processes showed it.

@@ -84,14 +84,18 @@ func (d *draft) applyChange(change *Change) error {
 	if d.isHalted {
 		return refuse(CauseHalted, "the chain is halted")
 	}
-	if err := change.Validate(); err != nil {
-		return err
+	if err := change.validateStructure(); err != nil {
+		return refuse(CauseMalformed, "%v", err)
 	}
 	checkAuthority, budget := d.checkGovernanceAuthority, &d.governanceChurn
 	if change.IsOperatorChange() {
 		checkAuthority, budget = d.checkOperatorAuthority, &d.operatorChurn
 	}
 	if err := checkAuthority(change); err != nil {
+		return err
+	}
+	// This follows the check of the authority, so that nobody else can make the consensus loop spend that time.
+	if err := change.validateActions(); err != nil {
 		return err
 	}
 	if now := d.context.Time.ToSeconds(); now > change.ExpiresAt {

@@ -96,13 +96,23 @@ func (c *Change) VerifySignatures(chainID chain.Hash, verifier chain.Verifier) e
 
 // Validate checks everything that depends on neither the state nor the validity of a signature.
 func (c *Change) Validate() error {
-	if err := c.validateFields(); err != nil {
+	if err := c.validateStructure(); err != nil {
 		return refuse(CauseMalformed, "%v", err)
+	}
+	return c.validateActions()
+}
+
+// validateActions is slow, because it decompresses every key.
+func (c *Change) validateActions() error {
+	for index := range c.Actions {
+		if err := c.Actions[index].validateFields(); err != nil {
+			return refuse(CauseMalformed, "action %d: %v", index+1, err)
+		}
 	}
 	return nil
 }
 
-func (c *Change) validateFields() error {
+func (c *Change) validateStructure() error {
 	switch {
 	case len(c.Actions) == 0 || len(c.Actions) > MaxActions:
 		return fmt.Errorf("the change has %d actions, expected 1 to %d", len(c.Actions), MaxActions)
@@ -112,11 +122,7 @@ func (c *Change) validateFields() error {
 		return fmt.Errorf("the change has %d signatures, expected at most %d", len(c.Approvals), chain.MaxValidators)
 	}
 	for index := range c.Actions {
-		action := &c.Actions[index]
-		if err := action.validateFields(); err != nil {
-			return fmt.Errorf("action %d: %w", index+1, err)
-		}
-		if kindRules[action.Kind].isOperatorAction != c.IsOperatorChange() {
+		if kindRules[c.Actions[index].Kind].isOperatorAction != c.IsOperatorChange() {
 			return fmt.Errorf("action %d: validator_key must be set for %s, %s and %s, and for no other kind", index+1, RotateKey, Leave, SetOperatorKey)
 		}
 	}
