@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// alignedHeightInterval, and their certificates can grow for alignedTallyDepth heights.
 	alignedHeightInterval = 16
 	alignedTallyDepth     = 256
+	// maxCertificateLag is the number of rounds without a certificate after which late validators complete the earlier ones.
+	maxCertificateLag = 3
 )
 
 // tally holds the first unit of each validator that names one finalized block and commit hash.
@@ -238,10 +241,27 @@ func (c *Core) chooseFinalized(panorama *dag.Panorama, previous, vote *dag.Block
 	for _, summit := range slices.Backward(c.summits) {
 		block := summit.Block.FindCommonAncestor(c.lastFinal)
 		if c.hasCommit(block) && block.Supports(previous) && vote.Supports(block) && summit.IsCoveredBy(panorama) {
-			return c.limitToAlignedHeight(previous, block)
+			return c.limitToAlignedHeight(previous, c.limitToIncompleteTally(previous, block))
 		}
 	}
 	return previous
+}
+
+// limitToIncompleteTally returns block, unless certificates lag and most validators have named a lower one above previous.
+// It then returns the highest such block. A quorum may need every honest validator, also one that has skipped a round.
+func (c *Core) limitToIncompleteTally(previous, block *dag.Block) *dag.Block {
+	if c.round <= c.certifiedRound+maxCertificateLag || block.IsLastOfEra() {
+		return block
+	}
+	var highest *dag.Block
+	for _, counted := range c.tallies {
+		named := counted.block
+		isIncomplete := named.Height > max(previous.Height, c.certifiedHeight) && 2*counted.weight > c.validators.TotalWeight
+		if isIncomplete && block.Supports(named) && c.hasCommit(named) && (highest == nil || named.Height > highest.Height) {
+			highest = named
+		}
+	}
+	return cmp.Or(highest, block)
 }
 
 // limitToAlignedHeight returns the highest aligned ancestor of block above previous, or else block.

@@ -33,6 +33,9 @@ func (c *Core) GetStallTime() (since time.Duration, isStalled bool) {
 	return c.pacemaker.GetEntryTime(), c.isStalled()
 }
 
+// HasBackedOff reports whether rounds go on without a quorum that would certify a block.
+func (c *Core) HasBackedOff() bool { return c.pacemaker.HasBackedOff() }
+
 // ListEvidence returns the recorded and the unrecorded evidence.
 func (c *Core) ListEvidence() []*chain.Evidence {
 	var records []*chain.Evidence

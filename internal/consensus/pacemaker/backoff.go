@@ -64,6 +64,9 @@ func (p *Pacemaker) RecordReturn(validator chain.ValidatorIndex, weight chain.We
 	p.exemptRoundCount += 1 + int(weight*sharedReturnRounds/p.config.TotalWeight)
 }
 
+// HasBackedOff reports whether the backoff has delayed backoffDoublingRounds rounds since the last certificate.
+func (p *Pacemaker) HasBackedOff() bool { return p.delayedRoundCount >= backoffDoublingRounds }
+
 // IsCertificateOverdue reports whether the backoff applies, and so reads Progress.IsQuorumAligned.
 func (p *Pacemaker) IsCertificateOverdue(progress *Progress) bool {
 	return progress.HasUncertifiedSummit || p.start.Round > p.certifiedRound+maxUncertifiedRounds

@@ -8,6 +8,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -132,41 +134,40 @@ func TestValidatorInCatchUpSharesItsTargetCheckpoint(t *testing.T) {
 	runChecked(t, scenario)
 }
 
-// Validators with 178 of 540 weight confirm on time, but count in no certificate or summit proof.
-func TestLongKnownIssueFalseAttestationsDelayTheResumption(t *testing.T) {
-	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
-		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
-	}
-	scenario := GenerateAttackScenario(94000064, 100)
-	scenario.StopsAtResumption = true
-	result := Run(scenario, Options{})
-	requireFault(t, result, "false_attestations")
-	testutil.ExpectFailure(t, "honest validators that skip rounds name different finalized blocks for over 10 rounds", func() error {
-		if result.Violation == nil {
-			return nil
-		}
-		if result.Violation.Check != CheckResumption {
-			t.Fatal(result.Violation)
-		}
-		return result.Violation
-	})
+// secondCheckpointWithholder is a checkpointWithholder from era 1 on, in which it holds its lease.
+type secondCheckpointWithholder struct{ honestBehavior }
+
+func (secondCheckpointWithholder) WrapApplication(inner application.Application) application.Application {
+	return falseLaterCommit{inner}
 }
 
-// Validators with 12 of 37 weight have restarted. The other holders are a quorum only with a hostile one.
-func TestLongKnownIssueHostileHolderDelaysTheResumptionOfRestartedValidators(t *testing.T) {
-	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
-		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
+type falseLaterCommit struct{ application.Application }
+
+func (a falseLaterCommit) Execute(block *chain.Block, payload application.Payload) (chain.Commit, []byte, error) {
+	if block.Era == 0 {
+		return a.Application.Execute(block, payload)
 	}
-	result := Run(GenerateAttackScenario(131000318, 0), Options{})
-	testutil.ExpectFailure(t, "restarted validators resume their leases only after 5 s without a certificate, which can be over 10 rounds", func() error {
-		if result.Violation == nil {
-			return nil
+	return falseLastCommit(a).Execute(block, payload)
+}
+
+// Validator 3 restarts. The other holders are a quorum only with validator 0, which keeps the rounds going and the era from ending.
+func TestHostileHolderDoesNotDelayTheResumptionOfARestartedValidator(t *testing.T) {
+	t.Parallel()
+	scenario := newDefaultTimingScenario(1, 4)
+	scenario.Parameters.EraRounds, scenario.MinDuration = 200, 10*time.Second
+	scenario.Nodes[0].NewBehavior = func(Environment) Behavior { return secondCheckpointWithholder{} }
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: 3 * time.Second, Duration: 100 * time.Millisecond}}
+	hasResumed := false
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, _ *node, _ []byte) bool {
+			status := sender.replica.GetLeaseStatus()
+			hasResumed = hasResumed || (sender.id == 3 && status.Era == 1 && status.Role == signing.StateResumed)
+			return false
 		}
-		if result.Violation.Check != CheckResumption {
-			t.Fatal(result.Violation)
-		}
-		return result.Violation
-	})
+	}
+	if result := runChecked(t, scenario); !hasResumed || result.LongestGap >= signing.StallTimeout/2 {
+		t.Errorf("hasResumed is %t after a gap of %s, expected a resumption within %s", hasResumed, result.LongestGap, signing.StallTimeout/2)
+	}
 }
 
 // A leader sends each validator its own fork of a proposal. The bandwidth is 2 MiB/s at 300 validators,
