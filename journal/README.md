@@ -11,6 +11,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Collection by the leader, or through aggregators](decisions/aggregation.md)
 - [One budget for the API](decisions/api-budget.md)
 - [Memory that no API limit counted](decisions/api-memory.md)
+- [The change of an era](decisions/era-handover.md)
 - [Signed changes, and verifiers that follow them](decisions/governance.md)
 - [The AVX2 verifier](decisions/avx2-verifier.md)
 - [Nodes could falsify a balance or omit history](decisions/balances-without-a-proof.md)
@@ -69,6 +70,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A URL is not a node](decisions/one-call-per-read.md)
 - [Overload control by time](decisions/overload-control.md)
 - [One pacemaker](decisions/pacemaker.md)
+- [Floods of small packets](decisions/packet-floods.md)
 - [Equal payments got each other's results](decisions/payment-attribution.md)
 - [The peer send path](decisions/peer-send-path.md)
 - [Three ways around the pool's limits](decisions/pool-limits.md)
@@ -95,6 +97,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Validators on slow links](decisions/slow-links.md)
 - [Small-order senders and the locked minimum balance](decisions/spending-rules.md)
 - [Which process of a key gets the validator connection](decisions/standby-connections.md)
+- [From a start to the first vote](decisions/start-up.md)
 - [A wallet without state](decisions/stateless-wallet.md)
 - [Summit proofs, signed outcomes and ban credit](decisions/summit-proofs.md)
 - [A stall from a rise in link delay, and a backoff that outlasted it](decisions/timeout-floor.md)

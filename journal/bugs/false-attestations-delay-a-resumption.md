@@ -1,7 +1,7 @@
 # False attestations delay a resumption beyond 10 rounds
 
 **Found by** a simulator campaign: `bulrush-sim run --suite attacks --validators 100 --until-resumed --first 94000064 --count 1`.
-It is not fixed, and was not tried on real processes. Commit f49b33a fails in the same way.
+It was not tried on real processes.
 
 **Symptom.** The first block is reported final 11 rounds and 6.8 s after the heal. The limit is 10 rounds.
 
@@ -18,6 +18,11 @@ Without the four attackers' additional `withhold_relay` the run takes 7 rounds, 
 
 **Failed attempt.** With multiples of 4 instead of 16, the seed still takes 11 rounds.
 
-**Untried design.** While certificates lag, a leader could wait for a quorum that names one block. That changes the pacemaker, and lets the same attackers slow down every round.
+**Fix.** After three rounds without a certificate, a validator that has skipped a round first names the highest block that over half of the weight has named. That completes its certificate.
+Doing so in every round would keep a needed validator one block behind for good. Other changes had already moved the seed above, so the fix is shown by its test alone.
 
-**Test.** `TestLongKnownIssueFalseAttestationsDelayTheResumption`.
+**A related delay.** If the holders of leases were a quorum only with hostile ones, restarted validators resumed after 5 s, which can be over 10 rounds.
+Peers now also report a stall once the backoff has delayed two rounds. In a scripted case the gap falls from 5.5 s to under 2.5 s.
+With both changes, the slowest of 250 seeds with `false_attestations` at 25 validators takes 9 rounds instead of 11.
+
+**Tests.** `TestLateValidatorNamesTheHighestBlockThatLacksOnlyAFewSigners` and `TestHostileHolderDoesNotDelayTheResumptionOfARestartedValidator`.

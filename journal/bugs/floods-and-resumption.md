@@ -1,6 +1,6 @@
 # Floods that delay a resumption beyond 10 s
 
-**Found by** campaigns of `bulrush-sim run --suite attacks --validators 300 --until-resumed`. **It is still open.**
+**Found by** campaigns of `bulrush-sim run --suite attacks --validators 300 --until-resumed`. It is fixed by the [flood guard](../decisions/packet-floods.md), apart from seeds that also have [equivocating leaders](private-proposals-delay-a-resumption.md).
 
 **Symptom.** These seeds have no final block within 10 s of the heal. In each, five honest validators share a core, and the flood begins while the network starts.
 
@@ -46,8 +46,7 @@ Seed 6300126 takes 12.3 s with only the second change, and 10.7 s with both.
 | Dropping every request of the attackers on arrival, which no node could do | 2300074 stayed in round 0: the packets alone fill the cores. |
 | Disconnecting a peer above 10 requests a second, with a burst of 30 | 2300074 reached round 2, or round 5 with a lasting debt. An honest validator that fetched after its restart was disconnected too. |
 
-**What would fix it.** A packet costs CPU time before the node can judge it, so senders must be asked to pace their packets, and disconnected if they do not.
-An unreleased branch did that and took 2300074 to 6 s. We did not port it: it infers packets from reads and could penalize an honest peer, and we could not test it on separate machines.
-Pausing the reader sooner would satisfy the simulator, in which a paused peer costs nothing, but the kernel still pays for its packets.
+**Fix.** A packet costs CPU time before the node can judge it, so flooders are disconnected. A reserve for all peers spares the honest validator that the last attempt hit.
+Seeds 94000005 and 95000013 also showed every node querying every other for a read index, 2 s after its start. That renewal [now waits](../decisions/start-up.md) while no block arrives.
 
-**Test.** `TestLongKnownIssuePacketFloodDelaysTheResumption` is an expected failure.
+**Tests.** `TestPacketFloodersAreDisconnectedAndPacedOnesAreNot` and `TestLongPacketFloodDoesNotDelayTheResumption`.

@@ -1,7 +1,7 @@
 # Private proposals on narrow uplinks delay a resumption beyond 10 s
 
 **Found by** a simulator campaign: `bulrush-sim run --suite attacks --validators 300 --until-resumed --first 95000013 --count 1`.
-It is not fixed. No fix was attempted, because no time remained to test a consensus change. It was not tried on real processes.
+It is not fixed: the [repair in one round](../decisions/merged-tips.md#one-round-for-the-repair) shortens one such turn, but this seed, 94000005 and 94000023 still exceed 10 s. It was not tried on real processes.
 
 **Symptom.** The first block is final 6 rounds and 10.95 s after the heal. The limit is 10 s.
 The scenario has 98 attackers, 94 uplinks of 2 MiB/s, five honest validators per core and no scheduled fault. The heal is at 0.45 s, so the wait includes most of the start-up.

@@ -40,7 +40,7 @@ The p99 of their first 10 s changes by -5 to +90 ms.
 | Saving the checkpoint after round 0 | About 20 ms, for a new order of the durable writes. |
 | Requesting the lease before the era's units arrive | A validator already does. |
 
-So an era change costs what it did, and is now the largest single delay.
+So an era change cost what it did, and was the largest single delay until [the handover](era-handover.md).
 
 ## Wrong guesses
 

@@ -63,3 +63,26 @@ and the median stayed under 0.5 s through the other attacks. By our count the co
 | Each validator fetches the evidence from the collector | 647, 654, 767, 842 |
 | The collector sends that one record with its request (shipped; not run on real machines) | 554, 539, 753, 763 |
 | Also only three parallel requests before it has evidence, and a wait for offers of up to 500 ms instead of 150 (not committed) | 653, 914, 729, 561 |
+
+## One round for the repair
+
+`deep-forks` still had a gap of 2.6 s on the testbed. A trace of one `private_proposals` leader among 300 simulated validators showed four causes:
+
+| cause | change |
+| --- | --- |
+| The repaired bundle has two bodies per validator and exceeded the page limit. It also omitted the collector's own fork, which every other fork seemed to cite. So nobody could accept it, and all fetched for 350 ms. | That bundle may have 1 MiB, and starts below the forked proposal. |
+| Two timeouts passed during the repair. Further collectors and the volunteers repeated it, and three leaders broadcast. | Each of the two steps restarts the timeout once. A backup waits for a better leader's collection. |
+| The collector shared its units, which cite a fork without a proof, and so made every validator fetch. | It shares nothing in such a round. |
+| If a quorum had confirmed a backup instead, the validators with a fork stayed blocked. Each later leader collected for a few, and they failed as leaders. | The next collector takes all offers before it proposes. |
+
+Seeds of one attack in 2.7 s, at 3,000 transfers a second:
+
+| variant | gap, s | p99, s |
+| --- | --- | --- |
+| before, three seeds | 1.39, 1.28, 1.21 | 2.7, 1.9, 2.2 |
+| only the timeouts | 1.42, 0.94, 1.65 | 1.9, 1.5, 2.1 |
+| and the bundle, and no sharing | 0.84, 0.82, 0.72 | 1.4, 1.3, 1.4 |
+| and no hedge in the next round, and one collection at a time | 0.90, 0.89, 0.78 | 1.2, 1.3, 1.1 |
+| a seed in which a backup led: before and after the last change | 0.76, 0.32 | 2.2, 0.7 |
+
+We had blamed the timeouts alone; without the complete bundle, longer ones gain nothing. A hostile collector after such a leader can now hold a round for five timeouts, which costs its accomplice's ban.
