@@ -96,6 +96,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The simulator and what it found](decisions/simulator.md)
 - [Validators on slow links](decisions/slow-links.md)
 - [Small-order senders and the locked minimum balance](decisions/spending-rules.md)
+- [Stages, and a validator with several cores](decisions/stages.md)
 - [Which process of a key gets the validator connection](decisions/standby-connections.md)
 - [From a start to the first vote](decisions/start-up.md)
 - [A wallet without state](decisions/stateless-wallet.md)
