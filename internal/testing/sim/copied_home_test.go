@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -132,18 +130,6 @@ func TestCopyNamesItsRemedyInAStall(t *testing.T) {
 		})
 	}
 	runChecked(t, scenario)
-}
-
-// matchViolation returns the violation of result if it is of check. Any other one fails the test.
-func matchViolation(t *testing.T, result *Result, check Check) error {
-	if result.Violation == nil {
-		return nil
-	}
-	if result.Violation.Check != check {
-		t.Fatalf("%v, expected a violation of %s", result.Violation, check)
-	}
-	firstLine, _, _ := strings.Cut(fmt.Sprint(result.Violation), "\n")
-	return errors.New(firstLine)
 }
 
 // requireViolation checks the worst effect of a limit that docs/threat-model.md states.
