@@ -1,4 +1,4 @@
-// The primitive encodings of docs/proofs.md.
+// The primitive encodings of "Proof format" in docs/api.md.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
