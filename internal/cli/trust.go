@@ -37,7 +37,7 @@ type trustFlags struct {
 
 func (i *invocation) addGenesisFlag() {
 	i.command.Flags().StringVar(&i.trust.genesisPath, "genesis", "", "the trusted genesis.json (default $"+genesisVariable+")")
-	i.command.Flags().TextVar(&i.trust.anchor, "anchor", client.Anchor{}, "a later epoch to trust than the genesis, as bulrush governance list prints it")
+	i.command.Flags().TextVar(&i.trust.anchor, "anchor", client.Anchor{}, "the `ANCHOR` of a later epoch to trust than the genesis, as bulrush governance list prints it")
 }
 
 func (i *invocation) addTrustFlags() {
