@@ -131,10 +131,11 @@ func (c *Client) fetchBlockTime(ctx context.Context, target *node) (Timestamp, e
 	if err != nil {
 		return 0, err
 	}
+	// The node can be in the next epoch before any block of it is certified.
+	if network := c.getLatestNetwork(); response.GetFee() != network.Parameters.TransferFee {
+		err = c.fetchTransitions(ctx, target, network.Epoch+1)
+	}
 	if c.skipProofs {
-		if response.GetFee() != c.getLatestNetwork().Parameters.TransferFee {
-			err = c.fetchTransitions(ctx, target, c.getLatestNetwork().Epoch+1)
-		}
 		return Timestamp(response.GetBlockTimeMs()), err
 	}
 	proved, err := c.verifyCommitChain(ctx, target, response.GetCommitChain(), Height(response.GetHeight()), DefaultThreshold)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -123,7 +124,9 @@ func TestValidatorsKeysAndParametersChangeOnALiveChain(t *testing.T) {
 			t.Errorf("verify prints %s, expected %s", output, fee)
 		}
 	}
-	w.runCommand("history %s --node %s --genesis net/genesis.json", recipient, archiveURL)
+	for _, address := range []string{recipient, transfer.TreasuryAddress.String()} {
+		w.runCommand("statement %s --node %s --genesis net/genesis.json", address, archiveURL)
+	}
 	w.applyChange(archiveURL, "halt.json", "--halt")
 	w.waitForStatus(joinerURL, "halted", 0)
 }

@@ -53,5 +53,6 @@ Flooding a record takes 90,000 messages at 300 validators, and a start has 300 r
 - After a fee increase, the client blamed the nodes that refused its old fee. It now asks for transitions first.
 - After the trust period, the check across nodes began at the latest known epoch. One node could first plant a forged branch by refusing a fee, and the others were never asked for those epochs.
 - An unsigned change of 128 KiB made the consensus loop decompress 4,000 keys before it checked the authority.
+- An archive computed the treasury's entries with the fee of the epoch in which it had started. Clients refused them, as a statement of the treasury across a change showed.
 - A relayed record with a loopback address was stored but not applied, so the validator's own hello was no longer new.
 - Address messages took the kind of membership changes, and the mesh swallowed those. Only the test on real processes showed it.

@@ -34,12 +34,12 @@ func VerifyDeposit(chainID chain.Hash, commit *chain.Commit, recipients map[chai
 	return cmp.Or(VerifyEntry(chainID, &entry.Entry), VerifyInclusion(commit, entry.ID, entry.Outcome, entry.Position, entry.Path))
 }
 
-// GetFee returns what the sender of each transfer in the block of commit has paid. network is the block's epoch or a later one.
+// GetFee returns what the sender of each transfer in the block of commit has paid. On a client, network is the block's epoch or a later one.
 func GetFee(network *chain.Network, commit *chain.Commit) uint64 {
 	if !commit.IsExtended {
 		return 0
 	}
-	return network.FindByHeight(commit.Height).Parameters.TransferFee
+	return network.GetParametersAt(commit.Height).TransferFee
 }
 
 // GetTransferFee is GetFee for entry, whose transfer shows the rules of its block. It returns 0 without a transfer.
@@ -47,7 +47,7 @@ func GetTransferFee(network *chain.Network, entry *api.HistoryEntry) uint64 {
 	if entry.Transfer == nil || entry.Transfer.HasNonce() {
 		return 0
 	}
-	return network.FindByHeight(entry.Height).Parameters.TransferFee
+	return network.GetParametersAt(entry.Height).TransferFee
 }
 
 // BuildFeeEntry returns the treasury's entry for the fees of the block of commit, if it has any. The entry follows the block's transfers.
