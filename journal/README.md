@@ -31,6 +31,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Congestion collapse](decisions/congestion.md)
 - [Connection load](decisions/connection-load.md)
 - [Events in, effects out, and what may leave the loop](decisions/core-effects.md)
+- [Deposit streams, statements and the TypeScript package](decisions/deposits-and-statements.md)
 - [Two counts prove a history](decisions/counted-histories.md)
 - [CPU time per round](decisions/cpu-per-round.md)
 - [The lock did not protect the data](decisions/data-lock.md)

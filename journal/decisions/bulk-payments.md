@@ -33,11 +33,20 @@ I had guessed that the read index would limit it, but the nodes' CPU budget for 
 | One proof of any height, spread over 5 nodes (`HasAccount`); accounts are never closed | 1,400 |
 | No proof | 7,900 |
 
-Small amounts use no proof, because a false response costs one fee. Hex keeps its proof, because a false response could lose the amount. A query for many addresses would be the next step.
+Small amounts use no proof, because a false response costs one fee. Hex keeps its proof, because a false response could lose the amount.
+
+I then guessed that the cost per call was the limit, and added `FindAccounts` for 256 addresses. Alone it gained nothing: 10,000 recipients took 7.5 to 10 s on 2 cores.
+A profile showed that each proof read and hashed two whole chunks of the snapshot. With a cache of their subtree hashes, the same file takes 1.0 to 1.1 s. Large ledgers, whose chunks share fewer recipients, were not timed.
+
+## Memory
+
+One million rows took 648 MiB. Ed25519 is deterministic, so the journal now omits signatures, and a rerun signs the same fields again. With that, no reason per row and a collector target of 40%, it takes 329 MiB.
 
 ## The load command
 
 Sending from the key alone would measure one sender's queue and one cached public key. So the key funds derived accounts, which later runs reuse. Each run funds its own transfers in full and refunds the rest,
 so concurrent runs with one key cannot starve each other, as they could if a run only topped up the balances.
+
+A refund includes earlier funds only if they are proved. An inflated balance would make the whole refund fail.
 
 It shares the Zipf sampler, the arrival times and the percentiles with the testbed. The testbed's sending loop stays separate: it depends on scenarios, genesis accounts, invalid transfers and records for the checker.
