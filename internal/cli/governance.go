@@ -17,6 +17,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 const (
@@ -114,16 +115,21 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 		return &membership.Refusal{Cause: membership.CauseReplayed, Detail: fmt.Sprintf("it was applied at height %d", epoch.FirstHeight-1)}
 	}
 	var lastErr error
+	wasAccepted := false
 	for pollCount := 0; ctx.Err() == nil; pollCount++ {
 		var submitErr error
 		if pollCount%changeResendPolls == 0 {
-			submitErr = governed.client.SubmitChange(ctx, file.Append(nil))
+			if submitErr = governed.client.SubmitChange(ctx, file.Append(nil)); submitErr == nil {
+				wasAccepted, submitErr = true, governed.explainDelay(&file.Change)
+			}
 		}
 		// A refusal as replayed may be about this very change, so the history is read after it.
 		updateErr := governed.updateHistory()
+		// A change that a node has accepted stays pending while validators are absent, and applies when they return.
+		refusal, isRefused := errors.AsType[*client.ChangeRefusal](submitErr)
 		if epoch := governed.findChange(id); epoch != nil {
 			return errors.Join(i.printChange(file.ChainID, &file.Change, epoch), i.waitForSpends(governed, &file.Change, epoch))
-		} else if errors.As(submitErr, new(*client.ChangeRefusal)) && updateErr == nil {
+		} else if isRefused && updateErr == nil && (!wasAccepted || refusal.Cause != string(membership.CauseNoActiveQuorum)) {
 			return submitErr
 		} else if err := errors.Join(submitErr, updateErr); err != nil && ctx.Err() == nil {
 			lastErr = err
@@ -135,6 +141,26 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 	}
 	return errors.Join(fmt.Errorf("change %s has not taken effect yet, but can until %s; submitting it again is safe: %w",
 		id, membership.FormatSeconds(file.ExpiresAt), context.Cause(ctx)), lastErr)
+}
+
+// explainDelay returns an error if the validators that a node sees as active are too few for change. An observer accepts it anyway.
+func (g *governedChain) explainDelay(change *membership.Change) error {
+	list, err := g.client.ListValidators(g.ctx)
+	if err != nil {
+		return err
+	}
+	state := g.getState()
+	now := membership.Context{Time: types.NewTimestamp(time.Now()), Banned: make([]bool, len(state.Members)), Active: make([]bool, len(state.Members))}
+	for _, validator := range list.Validators {
+		if index, found := state.Network.Validators.FindIndex(validator.PublicKey); found {
+			now.Banned[index], now.Active[index] = validator.IsBanned, validator.IsActive
+		}
+	}
+	_, err = state.Apply([]*membership.Change{change}, now)
+	if refusal, found := errors.AsType[*membership.Refusal](err); found && refusal.Cause == membership.CauseNoActiveQuorum {
+		return fmt.Errorf("it waits with %s: %s", refusal.Cause, refusal.Detail)
+	}
+	return nil
 }
 
 // waitForSpends prints the result of each transfer from the treasury that change, which began epoch, has approved.

@@ -2,11 +2,17 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	"github.com/bulrush-network/bulrush/types"
@@ -68,6 +74,43 @@ func TestGovernanceChangeGoesFromSignerToSigner(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, os.WriteFile(later, bytes.Replace(contents, []byte(`"v3"`), []byte(`"v2"`), 1), 0o600))
 	f.expectText(false, "(bad_signature)", "governance", "sign", later, "--key", secondPath)
+}
+
+// absentBackend has one inactive validator. Like an observer, it accepts the first change without applying it.
+type absentBackend struct {
+	*rpctest.Chain
+	submitCount atomic.Int64
+}
+
+func (b *absentBackend) SubmitChange(context.Context, *membership.Change) error {
+	if b.submitCount.Add(1) == 1 {
+		return nil
+	}
+	return &membership.Refusal{Cause: membership.CauseNoActiveQuorum}
+}
+
+func (b *absentBackend) ListValidators() api.ValidatorList {
+	list := b.Chain.ListValidators()
+	list.Validators[0].IsActive = false
+	return list
+}
+
+func TestPendingChangeIsNotReportedAsRefused(t *testing.T) {
+	f, change := newFixture(t), filepath.Join(t.TempDir(), "change.json")
+	keyPath, _ := f.saveKey("governance", 0)
+	backend := &absentBackend{Chain: f.ledger}
+	url := f.ledger.StartServer(t, rpc.Config{Backend: backend}).URL
+	f.expectText(true, "Remove", "governance", "propose", "--node", url, "--out", change, "--remove", "v1")
+	f.expectText(true, "Remove", "governance", "sign", change, "--key", keyPath)
+	results := make(chan error, 1)
+	go func() {
+		_, err := f.runCommand("governance", "submit", change, "--node", url)
+		results <- err
+	}()
+	testutil.WaitUntil(t, time.Minute, "the node refuses the repeated change", func() bool { return backend.submitCount.Load() > 1 })
+	f.expectText(false, "(no_active_quorum)", "governance", "submit", change, "--node", url)
+	f.expectText(true, "It began epoch 1.", "governance", "submit", change, "--node", f.url)
+	testutil.RequireNoError(t, <-results)
 }
 
 func TestOperatorSetsItsKeyAndRotatesOffline(t *testing.T) {
