@@ -10,6 +10,7 @@ import (
 
 // Transfers for which no node has space wait in one backlog, and leave it oldest first, whatever their sender.
 // Each result makes space for the next, so an overloaded node gets few transfers that it must refuse.
+// A transfer that would expire in a node's pool goes behind all others, or a long backlog would fill the pools with those.
 
 const (
 	// The limits of nodeWindow.size. maxWindow is below the number of open transfers that a node allows a stream.
@@ -22,15 +23,25 @@ const (
 	// it held then. That excess grows about probeGrowthFactor times in each further delay.
 	probeDivisor      = 8
 	probeGrowthFactor = 8
+	// expiringWindow limits a node's attempts of expiring transfers, because it refuses no expired one.
+	expiringWindow = 1024
 )
 
 // nodeWindow limits the open attempts at one node. The submitter's mutex guards it.
 type nodeWindow struct {
-	attemptCount, size int
+	// expiringCount is the part of attemptCount that has attempt.isExpiring.
+	attemptCount, expiringCount, size int
 	// At refusedAt the node lacked capacity, held heldCount transfers, and asked for a wait of retryDelay.
 	refusedAt  time.Time
 	heldCount  int
 	retryDelay time.Duration
+}
+
+func (w *nodeWindow) countAttempt(counted *attempt, change int) {
+	w.attemptCount += change
+	if counted.isExpiring {
+		w.expiringCount += change
+	}
 }
 
 func (w *nodeWindow) recordRefusal(now time.Time, retryDelay time.Duration) {
@@ -45,7 +56,7 @@ func (w *nodeWindow) recordResult() {
 
 // hasSpace ignores refusals for a submission with a refusal limit, which would otherwise end only at its timeout.
 func (w *nodeWindow) hasSpace(next *submission, now time.Time) bool {
-	if w.attemptCount >= w.size {
+	if w.attemptCount >= w.size || (next.isExpiring && w.expiringCount >= expiringWindow) {
 		return false
 	}
 	if w.refusedAt.IsZero() || next.maxRefusals > 0 || w.attemptCount < w.heldCount {
@@ -55,13 +66,19 @@ func (w *nodeWindow) hasSpace(next *submission, now time.Time) bool {
 	return float64(w.attemptCount+1-w.heldCount) <= float64(1+w.heldCount/probeDivisor)*growth
 }
 
-// submissionHeap implements heap.Interface with the oldest submission first.
+// submissionHeap implements heap.Interface with the oldest submission first, and the expiring ones last.
 type submissionHeap []*submission
 
-func (h submissionHeap) Len() int           { return len(h) }
-func (h submissionHeap) Less(i, j int) bool { return h[i].sequence < h[j].sequence }
-func (h submissionHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *submissionHeap) Push(pushed any)   { *h = append(*h, pushed.(*submission)) }
+func (h submissionHeap) Len() int         { return len(h) }
+func (h submissionHeap) Swap(i, j int)    { h[i], h[j] = h[j], h[i] }
+func (h *submissionHeap) Push(pushed any) { *h = append(*h, pushed.(*submission)) }
+
+func (h submissionHeap) Less(i, j int) bool {
+	if h[i].isExpiring != h[j].isExpiring {
+		return h[j].isExpiring
+	}
+	return h[i].sequence < h[j].sequence
+}
 
 func (h *submissionHeap) Pop() any {
 	last := (*h)[len(*h)-1]
@@ -71,10 +88,14 @@ func (h *submissionHeap) Pop() any {
 
 // sendBacklog sends the oldest waiting submissions while a node has space. Those of a route with a pending retry wait for that.
 func (s *submitter) sendBacklog() {
-	for now := time.Now(); len(s.backlog) > 0; heap.Pop(&s.backlog) {
+	for now := time.Now(); len(s.backlog) > 0; {
 		next := s.backlog[0]
 		switch current := next.route; {
 		case current == nil:
+		case !next.isExpiring && s.isOverloaded(now) && next.transfer.GetExpiryTime().Before(s.blockTime.Add(2*s.hedging.delay)):
+			next.isExpiring = true
+			heap.Fix(&s.backlog, 0)
+			continue
 		case current.retry.isPending():
 			current.postponed = append(current.postponed, next)
 		case !s.findSpace(next, now):
@@ -89,6 +110,7 @@ func (s *submitter) sendBacklog() {
 			s.sendToEntry(next)
 			s.scheduleRoute(current)
 		}
+		heap.Pop(&s.backlog)
 	}
 }
 

@@ -33,7 +33,9 @@ type latencyScenario struct {
 	name string
 	// rate is in transfers per second, and senderCount the size of their Zipf distribution. 0 selects 3,000 and 1 million.
 	rate, senderCount int
-	configureModel    func(*networkModel)
+	// lifetime is the time until a transfer expires and is signed again. 0 selects an hour.
+	lifetime       time.Duration
+	configureModel func(*networkModel)
 	// configureNode is called for each node at the start, and injectFault at modelFaultTime.
 	configureNode, injectFault func(index int, node *modelNode)
 	// stallTime stops the rounds at modelFaultTime. After faultDuration, if it is set, every node is honest again.
@@ -42,7 +44,7 @@ type latencyScenario struct {
 	runCount int
 
 	// Every transfer must become final. A zero limit does not apply.
-	maxP90, maxP99                             time.Duration
+	maxP90, maxP99, maxDuration                time.Duration
 	minUsedNodeCount                           int
 	maxCopiesPerTransfer, maxMessagesPerSecond float64
 }
@@ -51,6 +53,8 @@ type latencyReport struct {
 	// latencies are sorted.
 	latencies                            []time.Duration
 	copiesPerTransfer, messagesPerSecond float64
+	// duration ends with the last result.
+	duration time.Duration
 	// usedNodeCount is the number of nodes that together received nine tenths of the copies.
 	usedNodeCount int
 }
@@ -124,9 +128,18 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 		offset := (time.Duration(index) * time.Second / time.Duration(cmp.Or(s.rate, 3000))).Truncate(time.Millisecond)
 		time.Sleep(time.Until(start.Add(offset)))
 		sender := int(math.Pow(float64(1+cmp.Or(s.senderCount, 1_000_000)), random.Float64()))
-		signed := Transfer{Sender: Address{byte(sender), byte(sender >> 8), byte(sender >> 16)}, Amount: 1, PaymentID: uint64(index), ExpiresAt: 1}
+		signed := Transfer{Sender: Address{byte(sender), byte(sender >> 8), byte(sender >> 16)}, Amount: 1, PaymentID: uint64(index)}
 		open.Add(1)
-		client.SubmitAsync(signed, SubmitOptions{Timeout: 5 * time.Minute}, func(result Result) {
+		var handleResult func(Result)
+		submitTransfer := func() {
+			signed.ExpiresAt = uint64(time.Now().Add(cmp.Or(s.lifetime, time.Hour)).Unix())
+			client.SubmitAsync(signed, SubmitOptions{Timeout: 5 * time.Minute}, handleResult)
+		}
+		handleResult = func(result Result) {
+			if result.Status == StatusExpired {
+				go submitTransfer()
+				return
+			}
 			defer open.Done()
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -136,9 +149,11 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 			if offset >= modelWarmup {
 				report.latencies, copyCount = append(report.latencies, time.Since(start)-offset), copyCount+result.SendCount
 			}
-		})
+		}
+		submitTransfer()
 	}
 	open.Wait()
+	report.duration = time.Since(start)
 	expectReleased(t, client)
 	client.Close()
 	cancel()
@@ -224,6 +239,8 @@ func listLatencyScenarios() []latencyScenario {
 		}},
 		// The blocks carry 3,000 transfers/s, so one FIFO queue has a p99 of 3.4 s.
 		{name: "overload", rate: 4000, configureModel: limitCapacity, maxP99: 4 * time.Second, maxCopiesPerTransfer: 1.2},
+		// 72,000 transfers take 24 s of full blocks.
+		{name: "the backlog outlasts the expiry", rate: 9000, lifetime: 8 * time.Second, configureModel: limitCapacity, maxDuration: 28 * time.Second},
 		{name: "overload with the hostile mix", rate: 4000, configureModel: limitCapacity, configureNode: configureHostileMix,
 			maxP90: 4500 * millisecond, maxP99: 10 * time.Second},
 	}
@@ -252,10 +269,10 @@ func checkRun(t *testing.T, scenario *latencyScenario) latencyReport {
 	var report latencyReport
 	synctest.Test(t, func(t *testing.T) { report = scenario.runLoad(t) })
 	p90, p99 := report.getPercentile(90), report.getPercentile(99)
-	t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name,
-		report.getPercentile(50), p90, p99, report.getPercentile(100), report.copiesPerTransfer, report.usedNodeCount,
+	t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, duration %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name,
+		report.getPercentile(50), p90, p99, report.getPercentile(100), report.duration, report.copiesPerTransfer, report.usedNodeCount,
 		report.messagesPerSecond)
-	if report.usedNodeCount < scenario.minUsedNodeCount ||
+	if report.usedNodeCount < scenario.minUsedNodeCount || report.duration > cmp.Or(scenario.maxDuration, report.duration) ||
 		report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) ||
 		report.messagesPerSecond > cmp.Or(scenario.maxMessagesPerSecond, math.Inf(1)) {
 		t.Errorf("the run exceeds a limit of %+v", scenario)

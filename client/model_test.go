@@ -23,6 +23,9 @@ import (
 // modelFinalityRounds is the number of rounds from a block's proposal to its results.
 const modelFinalityRounds = 3
 
+// modelExpiryMargin is the time before its expiry from which no block takes a transfer.
+const modelExpiryMargin = time.Second
+
 type modelBehavior uint8
 
 const (
@@ -65,6 +68,7 @@ type modelNode struct {
 // modelCopy is a transfer that a node holds.
 type modelCopy struct {
 	paymentID uint64
+	expiresAt time.Time
 	holder    *modelNode
 	arrivedAt time.Time
 	tag       uint64
@@ -92,7 +96,7 @@ func (m *networkModel) runRounds(ctx context.Context) {
 func (m *networkModel) buildBlock(height Height) (transferCount int) {
 	now := time.Now()
 	for _, held := range m.pending {
-		isForwarded := held.holder.behavior == behaviorHonest && held.arrivedAt.Before(now)
+		isForwarded := held.holder.behavior == behaviorHonest && held.arrivedAt.Before(now) && held.expiresAt.After(now.Add(modelExpiryMargin))
 		if isForwarded && transferCount < m.blockCapacity && m.heights[held.paymentID] == 0 {
 			m.heights[held.paymentID] = height
 			transferCount++
@@ -105,12 +109,15 @@ func (m *networkModel) finalizeBlock(finalHeight Height) {
 	responses := map[chan modelResponse]modelResponse{}
 	m.pending = slices.DeleteFunc(m.pending, func(held *modelCopy) bool {
 		height := m.heights[held.paymentID]
-		if height == 0 || height > finalHeight {
+		if (height == 0 && held.expiresAt.After(time.Now())) || height > finalHeight {
 			return false
 		}
 		held.holder.heldCount--
 		if held.holder.behavior == behaviorHonest || held.holder.behavior == behaviorCensoring {
-			result := api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: height}
+			result := api.Result{Status: api.StatusFinal, Outcome: transfer.Applied, Height: height, Time: Timestamp(time.Now().UnixMilli())}
+			if height == 0 {
+				result = api.Result{Status: api.StatusExpired}
+			}
 			results := append(responses[held.output].results, convert.EncodeTaggedResult(held.tag, &result))
 			responses[held.output] = modelResponse{time.Now().Add(held.holder.delay), results}
 		}
@@ -149,7 +156,7 @@ func (m *networkModel) admitTransfers(
 			refusal.Reason = api.ReasonOverloaded
 		default:
 			holder.heldCount++
-			m.pending = append(m.pending, &modelCopy{offered.PaymentID, holder, time.Now().Add(holder.delay), tag, output})
+			m.pending = append(m.pending, &modelCopy{offered.PaymentID, time.Unix(int64(offered.ExpiresAt), 0), holder, time.Now().Add(holder.delay), tag, output})
 			continue
 		}
 		refusals.results = append(refusals.results, convert.EncodeTaggedResult(tag, &refusal))

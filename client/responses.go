@@ -157,6 +157,9 @@ func (s *submitter) finishAttempt(deciding *attempt, result Result) {
 	if len(deciding.submission.prunedNodes) > 0 {
 		s.archive = deciding.target
 	}
+	if result.Time.After(s.blockTime) {
+		s.blockTime = result.Time
+	}
 	deciding.target.recordResult()
 	s.finishSubmission(deciding.submission, result)
 }

@@ -37,6 +37,8 @@ type submission struct {
 	mayBeAccepted bool
 	// isWaiting is set until the first send, and from the failure of the entry node's copy until the next.
 	isWaiting bool
+	// isExpiring is set once the backlog has held the transfer until shortly before its expiry.
+	isExpiring bool
 	// isDependent is set if, at the last send, the transfer was in flight at another node.
 	isDependent bool
 	// wasRefusedAlone is set after a refusal that concerned no other transfer of the sender.
@@ -57,8 +59,9 @@ type attempt struct {
 	submission *submission
 	target     *node
 	startedAt  time.Time
-	// knownHeight is the submitter's at startedAt.
+	// knownHeight is the submitter's at startedAt, and isExpiring the submission's.
 	knownHeight Height
+	isExpiring  bool
 	// stream holds the attempt until it has a response, under tag once isWritten is set.
 	stream    *submitStream
 	tag       uint64
@@ -106,7 +109,9 @@ type submitter struct {
 	overloadLevel float64
 	entries       entrySelector
 	// knownHeight is the highest height of a final result.
-	knownHeight       Height
+	knownHeight Height
+	// blockTime is the latest time of a result.
+	blockTime         time.Time
 	streams           map[*node]*submitStream
 	claimGroups       map[claimKey]*claimGroup
 	provisionalGroups map[claimKey]*provisionalGroup
@@ -191,10 +196,10 @@ func (s *submitter) sendCopy(sent *submission, target *node) {
 		sent.mayBeAccepted = true
 		s.closeAttempt(sent.attempts[0])
 	}
-	started := &attempt{submission: sent, target: target, startedAt: time.Now(), knownHeight: s.knownHeight}
+	started := &attempt{submission: sent, target: target, startedAt: time.Now(), knownHeight: s.knownHeight, isExpiring: sent.isExpiring}
 	sent.attempts = append(sent.attempts, started)
 	sent.sendCount++
-	target.attemptCount++
+	target.countAttempt(started, 1)
 	s.enqueueAttempt(started)
 }
 
@@ -220,7 +225,7 @@ func (s *submitter) sendToEntry(sent *submission) {
 
 func (s *submitter) closeAttempt(closed *attempt) {
 	closed.isClosed = true
-	closed.target.attemptCount--
+	closed.target.countAttempt(closed, -1)
 	closed.detachFromStream()
 	s.leaveClaimGroup(closed)
 	s.leaveProvisionalGroup(closed)

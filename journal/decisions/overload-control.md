@@ -33,6 +33,11 @@ The hedge delay took eight latencies to follow a burst, and meanwhile 13 of 16 h
 Counting hedged samples there delayed failover: the p99 after a loss of the near sites exceeded 1.4 s in 7 of 150 runs. That case also showed an older fault:
 a sender's results at one node postponed the hedge of its transfers at a silent one, by up to 4 s.
 
+Oldest first has its own collapse, which we found only on real processes. Once the wait exceeds the 30 s until an expiry, the head of the backlog is always about to expire: it fills the pools,
+and nodes refuse no expired transfer, so 300,000 awaited proofs at once. Such transfers now go behind all others, at most 1,024 to a node. In the client model, 24 s of work then took 26 s instead of 37.
+On the small network with a bad leader, a fork bomber and a crashing validator, 20 s each at 8,000, 10,500 and 32,000/s ordered 7,900, 9,400 and 9,700/s. The last step's p99 fell from 89 s to 47 s, on cores that were a sixth faster.
+Single seconds had 5,200 to 15,300, since one holds only two to four blocks.
+
 ## Blocks and pools
 
 The window was a byte count, so a full block took up to 0.8 s, and a pool held 7.5 such blocks or, while blocks were not quite full, a tenth of a block at each of 300 nodes.
