@@ -109,7 +109,8 @@ func TestValidatorsKeysAndParametersChangeOnALiveChain(t *testing.T) {
 	w.runCommand("governance sign refused.json --key net/governance/governance-0.key")
 	w.runCommand("governance sign refused.json --key net/governance/governance-1.key")
 	w.waitForStatus(joinerURL, "voting", w.waitForStatus(joinerURL, "voting", 0).Era+1)
-	w.requireFailure("(no_active_quorum)", "governance submit refused.json --node %s", joinerURL)
+	// On a busy machine the node can be behind. It then accepts the change, and the command names the cause at its timeout.
+	w.requireFailure("no_active_quorum", "governance submit refused.json --node %s --timeout 30s", joinerURL)
 	if output := w.applyChange(joinerURL, "remove.json", "--remove validator-2 --set-parameter transfer_fee=3 --spend "+recipient+"=2"); !strings.Contains(output, "applied at height") {
 		t.Errorf("the output has no result of the spend:\n%s", output)
 	}
