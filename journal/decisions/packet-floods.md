@@ -15,6 +15,7 @@ ask for more than twice a core that five validators share. On the testbed `packe
 | **A share for each peer, and a reserve for all** | Built. A few busy honest peers fit in the reserve, and dozens of flooders do not. |
 
 A request allows its response, and messages within 2 ms count as one, so neither a collection nor a backlog after a pause draws on the reserve.
+The first version missed the shards: a large proposal on slow uplinks has up to 64, which exceeds the shares of its relays. Each decoded proposal now adds its shards to the reserve.
 
 ## Results
 
@@ -29,6 +30,8 @@ Time to resume, `bulrush-sim run --suite attacks --validators 300 --until-resume
 | 94000023 | 98 `old_payload_requests`, with `private_chains` | over 10 s | over 10 s, with the cores half idle from the sixth second on |
 
 No honest peer was disconnected in 24 seeds of `attacks` at 100 validators and 16 of `faults` at 70; the simulator fails a run if one is.
+None of 100 new seeds at 300 validators, from 200000000 on, resumed late. The slowest took 9.98 s, and five over 8 s.
+With 66 real processes, `packet-flood` had all 9 flooders disconnected and no honest validator, and `catch-up-storm` nobody.
 
 ## What beats it
 

@@ -100,3 +100,10 @@ The scenario `packet-flood` must first show what real machines pay.
 - Each hostile turn slows two rounds, so we expected a third of the weight to raise the 40th percentile, and with it the timeout, without limit. With 7 of 22 hostile and rounds of 76,
   the first and last 30 s of 90 had 2,220 and 2,050 for framing with bare quorums, and 985 and 1,280 for staggering, both with stuffed blocks. No gap exceeded 1.2 s.
 - The first regression test counted demotions among 15 validators, and passed without the last rule. It now asserts the complaint itself.
+
+## Later attempts
+
+Small packets now meet a [flood guard](packet-floods.md).
+
+Against `slow-leaders-worst` we let every validator fetch after the first timeout, not only the collectors. At 75 validators, in 6 s with seeds 1 to 5,
+the p99 went from 1,500, 800, 575, 610 and 1,085 to 1,100, 715, 570, 720 and 1,195. That is within the noise, and each failed turn would cost 600 more messages, so it was not kept.

@@ -3,7 +3,7 @@
 // A packet costs CPU time before the node can judge its content, so only a disconnection ends that cost.
 // Honest validators need high rates too, but only a few at a time. So the guard limits their sum:
 //  1. Each peer has an equal share of totalRate, and one more packet for each request that it is sent.
-//  2. Beyond that it draws on a reserve of all peers.
+//  2. Beyond that it draws on a reserve of all peers, which gains the shards of each decoded broadcast.
 //  3. While the reserve is empty, a peer that has drawn maxDebt packets is a flooder.
 //  4. A flooder has no access to the reserve for suspensionDuration.
 //
@@ -76,6 +76,15 @@ func (g *Guard) RecordRequest(now time.Duration, peer transport.PeerID) {
 	defer g.mutex.Unlock()
 	if int(peer) < len(g.peers) {
 		g.peers[peer].share.ReturnTokens(now, 1)
+	}
+}
+
+// RecordBroadcast allows the shardCount packets in which a decoded broadcast has reached this node.
+func (g *Guard) RecordBroadcast(now time.Duration, shardCount int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.peers != nil {
+		g.reserve.ReturnTokens(now, int64(shardCount))
 	}
 }
 

@@ -76,3 +76,18 @@ func TestFlooderRegainsTheReserveOnlyAfterItsSuspension(t *testing.T) {
 		t.Errorf("bursts of %d, %d and %d, expected the reserve of %d in the first and the last only", first, suspended, later, reserveBurst)
 	}
 }
+
+// A third of the validators relay 64 shards in each of 30 rounds a second, which is five times their shares.
+func TestShardsOfDecodedBroadcastsAreNoFlood(t *testing.T) {
+	var guard Guard
+	guard.SetValidatorCount(300)
+	var relay transport.PeerID
+	for now := time.Second; now < time.Minute; now += time.Second / 30 {
+		for range 64 {
+			if relay = (relay + 1) % 100; guard.RecordMessage(now, relay) != nil {
+				t.Fatalf("relay %d is a flooder at %s", relay, now)
+			}
+		}
+		guard.RecordBroadcast(now, 64)
+	}
+}
