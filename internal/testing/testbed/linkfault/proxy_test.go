@@ -56,7 +56,7 @@ func connectNodes(t *testing.T, rules *Rules, offset *atomic.Int64, dialer, targ
 		t.Fatal(err)
 	}
 	preamble := append(binary.BigEndian.AppendUint16([]byte("BLRS"), mesh.ProtocolVersion), make([]byte, 32)...)
-	preamble = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(preamble, uint16(dialer)), uint16(target)), make([]byte, 24)...)
+	preamble = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(preamble, uint16(dialer)), uint16(target)), make([]byte, 28)...)
 	if _, err := dialerEnd.Write(preamble); err != nil {
 		t.Fatal(err)
 	}
