@@ -17,8 +17,8 @@ const (
 	maxStartUpNiceOffset, startUpNiceStep = 10, 3
 	startUpInterval                       = 200 * time.Millisecond
 	reservedProcessorShare                = 0.25
-	// leaderNiceOffset gives a leader, for which the whole network waits, about nine times their weight (journal/decisions/round-latency.md).
-	leaderNiceOffset = -10
+	// leaderNiceOffset gives a leader, for which the whole network waits, about 70 times their weight (journal/decisions/round-latency.md).
+	leaderNiceOffset = -19
 	minNice, maxNice = -20, 19
 	// timeSlice lets a validator finish its work for a round before a neighbour evicts its caches. Linux 6.12 and later honor it.
 	timeSlice = 20 * time.Millisecond

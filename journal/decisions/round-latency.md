@@ -78,6 +78,18 @@ Two runs on the same machines differ by more than most changes gain. So one run 
 
 [round-cost.md](round-cost.md) and [transfer-cost.md](transfer-cost.md) cover the CPU time itself. The first `fork-bomb` run with these three changes and the constant heap goal had rounds of 154 ms, where one before had 206.
 
+Nice -10 still left the leader's four neighbours a third of the core. Two later runs of `fork-bomb` changed the variant every 2 s:
+
+| variant | mean round, ms: slow machines | faster ones |
+| --- | ---: | ---: |
+| nice -10 | 84.6 | 63.4 |
+| nice -19 (chosen) | | 60.7 |
+| nice -10 and time slices of 0.5 ms | 87.3 | |
+| nice -19 and those slices | 78.8 | 59.9 |
+| `SCHED_RR` | 84.4 | |
+
+In the first run, top-ups of any size, earlier top-ups and 3 ms between a client's batches each changed the p50 by under 3%, or raised it.
+
 ### More that did not help
 
 - **Reno instead of BBR.** We suspected BBR's pacing on idle connections. The median round was 169 ms against 176, within the noise.
