@@ -56,8 +56,9 @@ type Scheduler struct {
 	// GetTransferRate returns the transfers per second of the last blocks. It may be set before the first task, and must not block.
 	GetTransferRate func() float64
 
-	startTime time.Time
-	seed      maphash.Seed
+	startTime      time.Time
+	seed           maphash.Seed
+	processorCount int
 	// spareThreshold is half the burst of ClassPayment, in microseconds.
 	spareThreshold int64
 	// bulkProcessors is the budget of ClassBulk, in processors.
@@ -69,11 +70,11 @@ type Scheduler struct {
 
 type classQueue struct {
 	// bucket holds microseconds.
-	bucket        tokenbucket.Bucket
-	freeSlotCount int
-	waiting       []*Task
-	refillTimer   *time.Timer
-	stepCostLimit time.Duration
+	bucket                   tokenbucket.Bucket
+	slotCount, freeSlotCount int
+	waiting                  []*Task
+	refillTimer              *time.Timer
+	stepCostLimit            time.Duration
 	// virtualTime is the highest usage at which a client has started a step.
 	virtualTime time.Duration
 	// credit is how far the usage of a client can be below virtualTime now.
@@ -84,7 +85,7 @@ type classQueue struct {
 
 // NewScheduler returns a scheduler whose budget is cpuPercent of each of processorCount processors.
 func NewScheduler(cpuPercent, processorCount int) *Scheduler {
-	s := &Scheduler{startTime: time.Now(), seed: maphash.MakeSeed()}
+	s := &Scheduler{startTime: time.Now(), seed: maphash.MakeSeed(), processorCount: processorCount}
 	for class := range ClassCount {
 		limits := &classLimits[class]
 		rate := time.Second.Microseconds() * int64(cpuPercent*processorCount) / 100 * limits.budgetPercent / 100
@@ -104,6 +105,7 @@ func NewScheduler(cpuPercent, processorCount int) *Scheduler {
 			bucket:        tokenbucket.New(rate, burst),
 			freeSlotCount: min(max(1, int(limits.slotsPerProcessor*float64(processorCount))), limits.maxSlotCount),
 		}
+		queue.slotCount = queue.freeSlotCount
 		if class == ClassStatus {
 			// These steps are short unless they are preempted, and a deficit would delay the health probes.
 			queue.stepCostLimit = min(maxStepCost, time.Duration(burst)*time.Microsecond)
@@ -223,6 +225,11 @@ func (s *Scheduler) chargeTask(task *Task, now, cost time.Duration, slotCount in
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if runningCount := queue.slotCount - queue.freeSlotCount; task.class == ClassPayment && slotCount != 0 && s.processorCount > 1 && runningCount > s.processorCount {
+		// Submissions wait together while the loop holds the pool's lock, and at most processorCount of them compute.
+		cost = cost * time.Duration(s.processorCount) / time.Duration(runningCount)
+		classCost = cost
+	}
 	usage := queue.getUsage(task)
 	if usage > queue.usages[task.clientIndex] {
 		// Otherwise each of thousands of new clients would use maxClientCredit before an earlier client continues.

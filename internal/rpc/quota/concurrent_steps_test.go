@@ -1,0 +1,30 @@
+package quota
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestPaymentStepsThatWaitTogetherAreChargedForTheProcessorsOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stepCount, waitTime = 8, 840 * time.Microsecond
+		scheduler, tasks := NewScheduler(50, 2), make([]*Task, stepCount)
+		var client Client
+		for index := range tasks {
+			tasks[index] = scheduler.NewTask(t.Context(), client, ClassPayment)
+			if err := tasks[index].BeginStep(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(waitTime)
+		var expected time.Duration
+		for index, task := range tasks {
+			task.EndStep()
+			expected += waitTime * 2 / time.Duration(max(2, stepCount-index))
+		}
+		if charged := scheduler.GetStats(ClassPayment).ChargedTime; charged != expected {
+			t.Errorf("%d steps of %v were charged %v, expected %v", stepCount, waitTime, charged, expected)
+		}
+	})
+}
