@@ -3,7 +3,6 @@ duration: 180s
 drain: 60s
 disk_cap: 4GiB
 memory_cap: 1GiB
-parameters: {max_payload_bytes: 2097152}
 hosts: {validators_per_host: 1, client_hosts: 2}
 accounts: {count: 10000000, skew: 1}
 clients: {instances: 2}

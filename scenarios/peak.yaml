@@ -3,8 +3,6 @@ duration: 60s
 warm_up: 5s
 disk_cap: 8GiB
 memory_cap: 1GiB
-# The replay set holds each id for up to its window, which these clients use half of.
-parameters: {max_payload_bytes: 2097152, replay_capacity: 33554432}
 hosts: {cores_per_validator: 4}
 groups:
   - {name: honest, count: 4}

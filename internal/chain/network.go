@@ -17,8 +17,10 @@ type Parameters types.Parameters
 
 const (
 	defaultExpiryWindowSeconds = 60
-	// defaultReplayCapacity covers 65,000 transfers a second that all have the longest expiry.
-	defaultReplayCapacity = 1 << 22
+	// defaultReplayCapacity covers 280,000 transfers a second that all have the longest expiry. Only ordered ids take memory.
+	defaultReplayCapacity = 1 << 24
+	// unstatedReplayCapacity applies to a genesis that has no value.
+	unstatedReplayCapacity = 1 << 22
 	// defaultChurnPercent lets one change replace 40 keys of 300.
 	defaultChurnPercent       = 15
 	defaultChurnPeriodSeconds = 24 * 3600
@@ -32,7 +34,7 @@ func (p Parameters) GetExpiryWindowSeconds() uint64 {
 
 // GetReplayCapacity returns the greatest number of transfer ids in the replay set.
 func (p Parameters) GetReplayCapacity() int {
-	return int(cmp.Or(p.ReplayCapacity, defaultReplayCapacity))
+	return int(cmp.Or(p.ReplayCapacity, unstatedReplayCapacity))
 }
 
 // GetChurnPercent returns ChurnPercent or its default.
@@ -56,7 +58,7 @@ const MaxPayloadLimit = 2 << 20
 // GetDefaultParameters returns the parameters of a new network.
 func GetDefaultParameters() Parameters {
 	return Parameters{
-		EraRounds: 256, Window: 6, MaxPayloadBytes: 640 << 10, MinimumBalance: 1000, SnapshotInterval: 1024,
+		EraRounds: 256, Window: 6, MaxPayloadBytes: MaxPayloadLimit, MinimumBalance: 1000, SnapshotInterval: 1024,
 		Rules: LatestRulesVersion, LockMinimumBalance: true,
 		TransferFee: 1, ExpiryWindowSeconds: defaultExpiryWindowSeconds, ReplayCapacity: defaultReplayCapacity,
 	}

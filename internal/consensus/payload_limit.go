@@ -13,7 +13,7 @@ import (
 // which a minority of the leaders does not move (journal/decisions/worst-attack.md).
 const (
 	basePayloadLimit    = 160 << 10
-	payloadGrowthFactor = 4
+	payloadGrowthFactor = 3
 	// usualBundleBytesPerValidator is several times the share of one validator in the bundle of a timely round.
 	usualBundleBytesPerValidator, minUsualBundleBytes = 512, 64 << 10
 )

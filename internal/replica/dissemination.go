@@ -24,6 +24,8 @@ const (
 	relayedBytesPerSecond = 24 << 20
 	// relayedMessageCost is charged for each copy of a shard, beside its bytes.
 	relayedMessageCost = 8 << 10
+	// A larger payload than maxBurstPayloadBytes gets a code with more data shards, so it needs no larger burst.
+	maxBurstPayloadBytes = 640 << 10
 	// maxBundleBytes exceeds the size of an honest proposal without its payload.
 	maxBundleBytes = 1 << 20
 )
@@ -32,7 +34,7 @@ const (
 // of which an honest leader's relay sends a 14th to a third of the validators, or to at most 95.
 func newRelayBudgets(network *chain.Network) []tokenbucket.Bucket {
 	validators := network.Validators
-	burstBytes := (int64(network.Parameters.MaxPayloadBytes) + maxBundleBytes) * int64(max(8, validators.Len()/32))
+	burstBytes := (min(int64(network.Parameters.MaxPayloadBytes), maxBurstPayloadBytes) + maxBundleBytes) * int64(max(8, validators.Len()/32))
 	budgets := make([]tokenbucket.Bucket, validators.Len())
 	for index, weight := range validators.Weights {
 		share := float64(weight) / float64(validators.TotalWeight)

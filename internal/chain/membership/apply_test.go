@@ -28,7 +28,10 @@ func newGenesis(validatorCount int) *State {
 		keys[index] = DeriveKey("validator", index)
 	}
 	validators, _ := chain.NewValidatorSet(keys, slices.Repeat([]chain.Weight{1}, validatorCount))
-	return AddGovernance(&chain.Network{ChainID: validators.Hash, Validators: validators, Parameters: chain.GetDefaultParameters()})
+	// The golden transition has these values.
+	parameters := chain.GetDefaultParameters()
+	parameters.MaxPayloadBytes, parameters.ReplayCapacity = 640<<10, 1<<22
+	return AddGovernance(&chain.Network{ChainID: validators.Hash, Validators: validators, Parameters: parameters})
 }
 
 func applyChanges(t testing.TB, state *State, time chain.Timestamp, changes ...*Change) *State {

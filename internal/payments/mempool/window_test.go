@@ -14,7 +14,9 @@ type saturatedCluster struct {
 }
 
 func newSaturatedCluster(t *testing.T) *saturatedCluster {
-	return &saturatedCluster{cluster: newCluster(t, pooltest.NewNetwork(t, 4), 4)}
+	network := pooltest.NewNetwork(t, 4)
+	network.Parameters.MaxPayloadBytes = 640 << 10
+	return &saturatedCluster{cluster: newCluster(t, network, 4)}
 }
 
 // runRound returns the size of the round's payload, which times out if it exceeds capacityBytes.

@@ -12,18 +12,17 @@ import (
 func TestValidatorRelaysShardsWhileItsJobRuns(t *testing.T) {
 	t.Parallel()
 	scenario := newLongEraScenario(16)
-	scenario.MaxJobDelay, scenario.MinDuration = 100*time.Millisecond, 3*time.Second
+	scenario.MaxJobDelay, scenario.MinDuration = 10*time.Millisecond, 4*time.Second
 	relayedCount := 0
 	scenario.script = func(r *run) {
-		// The others need not wait for these three, whose disk jobs outlast a round.
-		for _, slow := range r.nodes[1:4] {
-			slow.extraJobDelay = 500 * time.Millisecond
-		}
-		// Blocks of this size are coded.
+		// Blocks of this size are coded. One validator after another is slow, so a leader still chooses it as a relay.
 		for index := range 30 {
-			r.runAt(time.Duration(index)*50*time.Millisecond, func() {
-				r.nodes[1+index%15].application.Submit(testkit.PadEntry(fmt.Sprint(index), 32<<10))
+			slow := r.nodes[1+index%15]
+			r.runAt(time.Duration(index)*100*time.Millisecond, func() {
+				slow.application.Submit(testkit.PadEntry(fmt.Sprint(index), 32<<10))
+				slow.extraJobDelay = 200 * time.Millisecond
 			})
+			r.runAt(time.Duration(index+1)*100*time.Millisecond, func() { slow.extraJobDelay = 0 })
 		}
 		r.dropsMessage = func(sender, _ *node, message []byte) bool {
 			if message[0] == wire.KindShard && sender.hasDiskJob() {

@@ -18,10 +18,13 @@ func (a *Application) Submit(entry string) {
 	}
 }
 
+// maxForwardBytes stands for the real pool's limit on a batch, which is well below the largest payload.
+const maxForwardBytes = 640 << 10
+
 // CollectForward implements application.Pool.
 func (a *Application) CollectForward(unexecuted []application.Payload) []byte {
 	a.removeExecuted()
-	batch := a.selectEntries(a.listUnheld(), unexecuted, int(a.network.Parameters.MaxPayloadBytes))
+	batch := a.selectEntries(a.listUnheld(), unexecuted, min(int(a.network.Parameters.MaxPayloadBytes), maxForwardBytes))
 	a.holds.lastBatch = batch.Entries
 	return batch.encoded
 }
