@@ -36,10 +36,11 @@ func (c *Core) computePayloadLimit(parent *dag.Block) int {
 	return min(limit, int(c.config.Network.Parameters.MaxPayloadBytes))
 }
 
-// IsBroadcastOversized reports whether a proposal of round and of size bytes exceeds the payload limit by more than
-// a usual bundle. Relaying it would delay the backup leader. After a failed turn or a forked proposal, bundles can be any size.
-func (c *Core) IsBroadcastOversized(round chain.Round, size int) bool {
-	isTimely := c.base != nil && c.base.Body.Round+1 == c.round && !c.hasTimedOut() && !c.isRepairRound()
+// IsBroadcastOversized reports whether a proposal of leader for round, of size bytes, exceeds the payload limit by more than
+// a usual bundle. Relaying it would delay the backup leader. That leader's bundle, and one after a forked proposal, can be any size.
+func (c *Core) IsBroadcastOversized(round chain.Round, leader chain.ValidatorIndex, size int) bool {
+	isTimely := c.base != nil && c.base.Body.Round+1 == c.round && !c.isRepairRound() &&
+		(!c.hasTimedOut() || (!c.hasBackupFailed() && round == c.round && slices.Index(c.leaders, leader) == 0))
 	if !isTimely || (round != c.round && round != c.round+1) {
 		return false
 	}

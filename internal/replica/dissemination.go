@@ -109,7 +109,8 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 		return
 	}
 	defer r.relayScores.RecordShard(r.now, key, peer)
-	mustRelay := peer == key.Leader && shard.IsRelay(r.self) && key.Round <= r.core.GetRound()+maxRoundLead
+	mustRelay := peer == key.Leader && shard.IsRelay(r.self) && key.Round <= r.core.GetRound()+maxRoundLead &&
+		!r.core.IsBroadcastOversized(key.Round, key.Leader, shard.DataLength)
 	if key == r.lastProposalKey && !mustRelay {
 		return
 	}
@@ -139,6 +140,7 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	case err != nil:
 		r.recordFailure(err)
 	case result.Data != nil:
+		r.floodGuard.RecordBroadcast(r.now, shard.TotalShards)
 		era, message := r.decodeMessage(transport.PeerID(key.Leader), result.Data)
 		if proposal, isProposal := message.(*wire.Proposal); isProposal && era == key.Era {
 			r.handleProposal(key.Leader, proposal, result.Data)

@@ -100,7 +100,7 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 		r.handleAggregationMessage(peer, encoded)
 		return
 	case wire.KindShard:
-		r.handleCountedShard(peer, encoded)
+		r.handleShard(peer, encoded)
 		return
 	case wire.KindUnitResponse, wire.KindPayloadResponse, wire.KindEvidenceResponse:
 		r.traffic[peer].FetchedBytes += uint64(len(encoded))

@@ -378,6 +378,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 	}
 	for _, proposal := range output.Proposals {
 		r.broadcastProposal(proposal)
+		r.floodGuard.RecordTurn(r.now)
 	}
 	for range output.LeaderTimeoutCount {
 		r.config.Application.NoteLeaderTimeout()

@@ -48,3 +48,9 @@ So an era change cost what it did, and was the largest single delay until [the h
 - We first let any request end an era at round 96, without a credit. `lease_flood` then held the p99 at 210 instead of 160 to 165 for good. With the limit, still at round 96, it is 205 to 210 for 40 s and then 155 to 160.
   The chain cannot tell a hostile request from a restart, so no rule serves unlimited restarts quickly and also makes a flood free.
 - A leader that yields is never scored. An attacker with `erratic_confirmations` therefore kept its standing, and failed round 1 of an era, which has no bundles. The last bundles of an era now count in the next.
+
+## Oversized proposals
+
+On slow machines one stuffed proposal of 678 KB cost a round of 464 ms, and a tenth of the slowest transfers. Nobody confirms it, but its shards competed with the backup leader.
+Relays now drop a first leader's proposal that exceeds the payload limit by more than a usual bundle. The gain was not measured on the testbed.
+A leader can still fill that allowance, about 310 KB at 300 validators, and the limit needs five blocks of the era.

@@ -16,6 +16,7 @@ ask for more than twice a core that five validators share. On the testbed `packe
 
 A request allows its response, and messages within 2 ms count as one, so neither a collection nor a backlog after a pause draws on the reserve.
 The first version missed the shards: a large proposal on slow uplinks has up to 64, which exceeds the shares of its relays. Each decoded proposal now adds its shards to the reserve.
+It also missed a heavy validator, which gets the units of every peer in each of its many turns. Each turn now adds four packets to every share.
 
 ## Results
 

@@ -2,7 +2,7 @@
 //
 // A packet costs CPU time before the node can judge its content, so only a disconnection ends that cost.
 // Honest validators need high rates too, but only a few at a time. So the guard limits their sum:
-//  1. Each peer has an equal share of totalRate, and one more packet for each request that it is sent.
+//  1. Each peer has an equal share of totalRate, and more for each request that it is sent and each turn of this node.
 //  2. Beyond that it draws on a reserve of all peers, which gains the shards of each decoded broadcast.
 //  3. While the reserve is empty, a peer that has drawn maxDebt packets is a flooder.
 //  4. A flooder has no access to the reserve for suspensionDuration.
@@ -26,10 +26,12 @@ const (
 	// ReserveRate is the rate at which the reserve refills.
 	ReserveRate = 150
 
-	totalRate, minShareRate = 1200, 2
+	totalRate, minShareRate = 1200, 4
 	shareBurst, maxDebt     = 16, 8
 	reserveBurst            = 300
 	suspensionDuration      = time.Minute
+	// turnPacketCount covers a peer's forward, its unit and its top-ups.
+	turnPacketCount = 4
 	// packetInterval is the time within which the messages of one peer count as one packet, as a backlog must.
 	packetInterval = 2 * time.Millisecond
 )
@@ -76,6 +78,15 @@ func (g *Guard) RecordRequest(now time.Duration, peer transport.PeerID) {
 	defer g.mutex.Unlock()
 	if int(peer) < len(g.peers) {
 		g.peers[peer].share.ReturnTokens(now, 1)
+	}
+}
+
+// RecordTurn allows the packets that every peer has sent for a proposal of this node. A heavy validator leads often.
+func (g *Guard) RecordTurn(now time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for index := range g.peers {
+		g.peers[index].share.ReturnTokens(now, turnPacketCount)
 	}
 }
 

@@ -91,3 +91,18 @@ func TestShardsOfDecodedBroadcastsAreNoFlood(t *testing.T) {
 		guard.RecordBroadcast(now, 64)
 	}
 }
+
+func TestPacketsForTheTurnsOfAHeavyLeaderAreNoFlood(t *testing.T) {
+	var guard Guard
+	guard.SetValidatorCount(300)
+	for now := time.Second; now < time.Minute; now += time.Second / 12 {
+		for packetIndex := range time.Duration(turnPacketCount) {
+			for peer := range transport.PeerID(300) {
+				if guard.RecordMessage(now+packetIndex*packetInterval, peer) != nil {
+					t.Fatalf("peer %d is a flooder at %s", peer, now)
+				}
+			}
+		}
+		guard.RecordTurn(now + turnPacketCount*packetInterval)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 )
 
 // failedRound is a round of era 1 in which the delay estimate has settled.
@@ -120,5 +121,34 @@ func TestLeaderThatMissedTwoBundlesYieldsToItsBackup(t *testing.T) {
 			t.Errorf("after %d missed bundles rank %d led with %d timeouts, expected rank %d and none",
 				missCount, rank, result.LeaderTimeoutCount, expectedRank)
 		}
+	}
+}
+
+func TestRelaysDropAnOversizedProposal(t *testing.T) {
+	t.Parallel()
+	const validatorCount, hostileIndex = 20, 3
+	scenario := newLongEraScenario(validatorCount)
+	scenario.MinDuration = 3 * time.Second
+	scenario.Nodes[hostileIndex].Weight = 4
+	scenario.Nodes[hostileIndex].NewBehavior = func(Environment) Behavior { return oversizedProposer{} }
+	var sentCount, relayedCount int
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			if message[0] != wire.KindShard {
+				return false
+			}
+			// The limit needs five blocks of the era.
+			if shard, err := broadcast.DecodeShard(r.network, message); err == nil && shard.DataLength > oversizedPayloadBytes && shard.Key.Round > 6 {
+				if sender.id == hostileIndex {
+					sentCount++
+				} else {
+					relayedCount++
+				}
+			}
+			return false
+		}
+	}
+	if runChecked(t, scenario); sentCount == 0 || relayedCount != 0 {
+		t.Errorf("the leader sent %d shards and relays %d, expected some and none", sentCount, relayedCount)
 	}
 }
