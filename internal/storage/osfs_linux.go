@@ -54,3 +54,10 @@ func getBirthTime(path string) uint64 {
 	}
 	return uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec)
 }
+
+// EvictFile removes the clean pages of file from the page cache before it returns, so file may be closed at once.
+func EvictFile(file File) {
+	if native, isNative := file.(osFile); isNative {
+		_ = unix.Fadvise(int(native.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}
+}

@@ -47,6 +47,7 @@ func (s *store) createGenesisState(config *Config) error {
 	if err := s.extendIndex(y, 0, nil); err != nil {
 		return err
 	}
+	s.evictLargeIndex(y)
 	y.chunkHashes = slices.Concat(writer.addressHashes, writer.recordHashes)
 	m := s.newManifest(config.Network.GetGenesisCommit(), y.accountCount)
 	m.checkpointAccountCount, m.chunkHashes = y.accountCount, y.chunkHashes
