@@ -13,6 +13,9 @@ import (
 	"github.com/bulrush-network/bulrush/types"
 )
 
+// maxStatementLength limits the entries between the states that enclose a statement. No proof file could hold more.
+const maxStatementLength = 400_000
+
 // BalanceProof is a verified proof of the Account of Address. If it has an Opening, it is a statement.
 type BalanceProof struct {
 	Account
@@ -54,7 +57,7 @@ func (c *Client) ProveBalance(ctx context.Context, address Address, at time.Time
 }
 
 // ProveStatement is ProveBalance at until, with the entries of the blocks from the time since on and the state before them.
-// A zero since selects the activation of rules version 2. The entries stay in memory; StreamHistory has no such limit.
+// A zero since selects the activation of rules version 2. It fails for over 400,000 entries, which StreamHistory can list.
 func (c *Client) ProveStatement(ctx context.Context, address Address, since, until time.Time) (*BalanceProof, error) {
 	if !until.IsZero() && since.After(until) {
 		return nil, fmt.Errorf("since %s is after until %s", since, until)
@@ -94,6 +97,10 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 		_, later, err = c.encloseCutoff(ctx, balance.Address, &balance.Closing)
 	} else {
 		earlier, later, err = c.encloseCutoff(ctx, balance.Address, &balance.Closing)
+	}
+	if count := later.EntryCount - earlier.EntryCount; err == nil && balance.Opening != nil && count > maxStatementLength {
+		return nil, fmt.Errorf("the account has %d entries from height %d to %d, expected at most %d; shorten the period, or list its history",
+			count, earlier.Height+1, later.Height, maxStatementLength)
 	}
 	if balance.EarlierState, balance.State = earlier.proof, later.proof; err == nil && earlier.proof.Encoded != nil {
 		reader := segmentReader{client: c, address: balance.Address, earlier: &earlier.Account, later: &later.Account, keepsPaths: true, onProgress: func() {}}

@@ -31,7 +31,7 @@ It holds all entries between the enclosing provable states, because only their c
 - API types are generated at each build and not committed, so they cannot be outdated.
 - It sends `SubmitBatch` calls, because browsers cannot stream requests over HTTP/1.1, and at most three per node, because they have six connections.
 - A test found that a payment just after a fee change was signed with the old fee and expired. The certificate of an epoch's last block announces the next epoch, so the client now fetches that transition.
-- Checking each deposit once, instead of once per node, was needed for 151,000 deposits to take under a minute.
+- It checks each deposit once, not once per node. 151,000 deposits then took 50 s; before, the run was stopped after 53 s.
 
 ## A shorter Go client
 
