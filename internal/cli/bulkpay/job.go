@@ -20,7 +20,8 @@ const (
 	// maxOpenBatchCount keeps transfers from being signed so early that they expire in the client.
 	maxOpenBatchCount = 8
 	// maxPassCount limits how often one run signs a row whose transfers keep expiring.
-	maxPassCount = 4
+	maxPassCount     = 4
+	lowFeeRetryDelay = 2 * time.Second
 )
 
 // Config describes a Job. Every field is required.
@@ -179,9 +180,25 @@ func (j *Job) buildTransfer(index int) client.Transfer {
 	}
 }
 
+// submitTransfers repeats a batch that a raised fee has made invalid, until it expires or Timeout has passed.
+func (j *Job) submitTransfers(ctx context.Context, transfers []client.Transfer) []client.Result {
+	options, deadline := client.SubmitOptions{Threshold: j.Threshold, Timeout: j.Timeout}, time.Now().Add(j.Timeout)
+	results := j.Client.SubmitMany(ctx, transfers, options)
+	hasLowFee := func(result client.Result) bool { return result.Reason == client.ReasonFeeTooLow }
+	for slices.ContainsFunc(results, hasLowFee) && time.Now().Before(deadline) {
+		select {
+		case <-ctx.Done():
+			return results
+		case <-time.After(lowFeeRetryDelay):
+			results = j.Client.SubmitMany(ctx, transfers, options)
+		}
+	}
+	return results
+}
+
 // submitBatch sends stored transfers, and returns an error unless each is final or expired.
 func (j *Job) submitBatch(ctx context.Context, indexes []int, transfers []client.Transfer) (err error) {
-	results := j.Client.SubmitMany(ctx, transfers, client.SubmitOptions{Threshold: j.Threshold, Timeout: j.Timeout})
+	results := j.submitTransfers(ctx, transfers)
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	for position, index := range indexes {
