@@ -25,6 +25,7 @@ var generators = map[string]func(seed uint64, validatorCount int) *sim.Scenario{
 	"failover":    sim.GenerateFailover,
 	"scramble":    sim.GenerateScramble,
 	"split-votes": sim.GenerateSplitVotes,
+	"streaming":   sim.GenerateStreamingScenario,
 	"attacks":     sim.GenerateAttackScenario,
 	"hostile-mix": sim.GenerateHostileMix,
 	"changes":     sim.GenerateChanges,

@@ -35,14 +35,24 @@ const (
 )
 
 type part struct {
-	sender  chain.ValidatorIndex
-	round   chain.Round
-	hash    chain.Hash
-	encoded []byte
+	sender chain.ValidatorIndex
+	round  chain.Round
+	// key is computeRequestKey of hash.
+	hash, key chain.Hash
+	encoded   []byte
 	// isChecked is set once the early check has begun. It sets payload if the part is valid.
 	isChecked bool
 	payload   application.Payload
 }
+
+func newPart(sender chain.ValidatorIndex, round chain.Round, encoded []byte) *part {
+	hash := chain.HashPayload(encoded)
+	return &part{sender: sender, round: round, hash: hash, key: computeRequestKey(hash), encoded: encoded}
+}
+
+// computeRequestKey returns what a request for a part has in place of a block id. A proposer
+// can name any hash, but cannot make this the id of a block, which is a SHA-256 digest.
+func computeRequestKey(hash chain.Hash) chain.Hash { return chain.HashPayload(hash[:]) }
 
 // partStore ascends by round.
 type partStore []*part
@@ -69,8 +79,8 @@ func (s *partStore) findMatch(matches func(*part) bool) *part {
 	return nil
 }
 
-func (s *partStore) findPart(hash chain.Hash) *part {
-	return s.findMatch(func(stored *part) bool { return stored.hash == hash })
+func (s *partStore) findPart(key chain.Hash) *part {
+	return s.findMatch(func(stored *part) bool { return stored.key == key })
 }
 
 func (s *partStore) findSentPart(sender chain.ValidatorIndex, round chain.Round) *part {
@@ -82,13 +92,28 @@ func (s *partStore) pruneParts(round chain.Round) {
 	*s = slices.DeleteFunc(*s, func(stored *part) bool { return stored.round+retainedPartRounds < round })
 }
 
+// releaseParts lets the application reuse the decoded form of the parts before round. No job may read them.
+func (s *partStore) releaseParts(round chain.Round) {
+	for _, stored := range *s {
+		if stored.round < round {
+			releasePayload(stored.payload)
+			stored.payload = nil
+		}
+	}
+}
+
+func releasePayload(payload application.Payload) {
+	if payload, isReleasable := payload.(releasablePayload); isReleasable {
+		payload.Release()
+	}
+}
+
 func (r *Replica) handlePart(sender chain.ValidatorIndex, message *wire.Part) {
 	if len(message.Payload) == 0 || r.payloads.parts.findSentPart(sender, message.Round) != nil || !r.core.ExpectsBroadcast(message.Round, sender) {
 		return
 	}
 	// The payload aliases shards that its sender can pad.
-	encoded := slices.Clone(message.Payload)
-	r.payloads.parts.addPart(&part{sender: sender, round: message.Round, hash: chain.HashPayload(encoded), encoded: encoded})
+	r.payloads.parts.addPart(newPart(sender, message.Round, slices.Clone(message.Payload)))
 }
 
 // startPartCheck starts to decode and verify the part of the awaited leader, and reports whether that has completed.
@@ -142,37 +167,38 @@ func (r *Replica) resolveParts(entry *payloadEntry) bool {
 		return false
 	}
 	for index, hash := range citation.hashes {
-		citation.parts[index] = cmp.Or(citation.parts[index], r.payloads.parts.findPart(hash))
+		key := computeRequestKey(hash)
+		citation.parts[index] = cmp.Or(citation.parts[index], r.payloads.parts.findPart(key))
 		if citation.parts[index] == nil {
-			r.payloads.missingParts = append(r.payloads.missingParts, hash)
-			r.peers.Payloads.AddRequest(hash, citation.receivedAt+r.estimator.GetEstimate()*partRequestPercent/100)
+			r.payloads.missingParts = append(r.payloads.missingParts, key)
+			r.peers.Payloads.AddRequest(key, citation.receivedAt+r.estimator.GetEstimate()*partRequestPercent/100)
 		}
 	}
 	return citation.isComplete()
 }
 
-// handlePartResponse takes the response to a request that named the hash of a part instead of a block.
+// handlePartResponse takes the response to a request that had the key of a part instead of a block id.
 func (r *Replica) handlePartResponse(peer chain.ValidatorIndex, response *wire.PayloadResponse) {
-	hash, outcome := response.BlockID, requester.OutcomeEmpty
-	switch {
-	case !r.peers.Payloads.IsAwaited(hash, transport.PeerID(peer)) || !slices.Contains(r.payloads.missingParts, hash):
+	key, outcome := response.BlockID, requester.OutcomeEmpty
+	if !r.peers.Payloads.IsAwaited(key, transport.PeerID(peer)) || !slices.Contains(r.payloads.missingParts, key) {
 		return
+	}
+	switch fetched := newPart(peer, 0, response.Payload); {
 	case len(response.Payload) == 0:
-	case chain.HashPayload(response.Payload) != hash:
-		// The proposer may have named a block's id, to make this peer respond with that block's payload.
+	case fetched.key != key:
+		r.penalizePeer(transport.PeerID(peer), fmt.Errorf("%w: part does not match the request key %s", chain.ErrInvalid, key))
 	default:
 		outcome = requester.OutcomeComplete
 		r.counters.PartsFetched++
-		fetched := &part{hash: hash, encoded: response.Payload}
 		for _, entry := range r.payloads.entries {
 			for index := 0; entry.citation != nil && index < len(entry.citation.hashes); index++ {
-				if entry.citation.hashes[index] == hash {
+				if entry.citation.hashes[index] == fetched.hash {
 					entry.citation.parts[index] = cmp.Or(entry.citation.parts[index], fetched)
 				}
 			}
 		}
 	}
-	r.peers.Payloads.RecordResponse(r.now, hash, transport.PeerID(peer), outcome)
+	r.peers.Payloads.RecordResponse(r.now, key, transport.PeerID(peer), outcome)
 }
 
 // copyParts returns the parts of a complete citation, and then its remainder.
@@ -202,6 +228,11 @@ func joinParts(executor application.Executor, parts []part, block *chain.Block) 
 		}
 	}
 	joined, err := executor.JoinPayloads(payloads...)
+	for index, cited := range parts {
+		if cited.payload == nil {
+			releasePayload(payloads[index])
+		}
+	}
 	if err == nil && !block.MatchesPayload(joined.GetBytes()) {
 		return nil, fmt.Errorf("%w: the parts do not yield the payload", chain.ErrInvalid)
 	}

@@ -55,6 +55,8 @@ type Config struct {
 	Reads freshness.ReadQueue
 	// UplinkBytesPerSecond selects the code of a broadcast: a slow uplink takes more and smaller shards.
 	UplinkBytesPerSecond int
+	// PayloadScale, if above 1, makes each payload count as that many times its size for streaming, so that small simulations stream.
+	PayloadScale int
 	// Threshold is the node's own finality threshold.
 	Threshold chain.Percent
 	Timing    consensus.Timing

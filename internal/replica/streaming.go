@@ -22,13 +22,20 @@ import (
 // Each validator chooses L from the recent blocks. They need not agree: a leader uses every forward, whenever it arrives.
 
 // leadRates holds the payload bytes per second from which the lead is 1 and 2 rounds.
-var leadRates = [...]int{}
+var leadRates = [...]int{700 << 10, 3 << 20}
 
 const (
-	// A lead ends below leadEndPercent of its rate.
-	leadEndPercent = 65
-	// A leader builds its part partBuildPercent of the round estimate after it has entered the round.
-	partBuildPercent = 40
+	// Below minStreamedBytes per block, a round is too short for a lead to pay.
+	minStreamedBytes = 112 << 10
+	// A lead ends below leadEndPercent of its rate or of that size.
+	leadEndPercent = 55
+	// With a lead, the timeout fits short rounds. So a part has at most partPercent of the recent payload size, and
+	// a proposal carries at most inlinePercent. A backlog then goes into several parts, and not into one late proposal.
+	partPercent, inlinePercent = 200, 50
+	// loadSmoothing is the inverse of the weight of one round in the load.
+	loadSmoothing = 4
+	// A leader builds its part once over partBuildPercent of the validators have forwarded, or else in the next round.
+	partBuildPercent = 75
 	// A rising lead needs two forwards in one round. The second follows after extraForwardPercent of the round estimate.
 	extraForwardPercent = 33
 	// A part under minSentPartBytes is not worth its messages, and travels in the proposal.
@@ -39,13 +46,16 @@ const (
 
 type streamingState struct {
 	leadRounds chain.Round
+	// blockBytes is a moving average of the median payload size.
+	blockBytes int
 	era        chain.Era
 	round      chain.Round
 	// recipients holds the leader that has got this node's entries for each round from round on.
 	recipients map[chain.Round]chain.ValidatorIndex
-	// forwardAt is the time of the next early forward, and buildAt that of the part for builtRound.
-	forwardAt, buildAt time.Duration
-	builtRound         chain.Round
+	// forwardAt is the time of the next early forward.
+	forwardAt time.Duration
+	// plannedParts lists the own parts that are still to be built.
+	plannedParts []plannedPart
 	// ownParts holds the parts that this node has built for the rounds from round on.
 	ownParts partStore
 	// partHashes and remainder replace the payload of the last build in its proposal.
@@ -53,17 +63,21 @@ type streamingState struct {
 	remainder  []byte
 }
 
+// plannedPart is a part for round, whose forwards are sent in forwardRound.
+type plannedPart struct{ round, forwardRound chain.Round }
+
 func (r *Replica) getTurn(round chain.Round) application.Turn {
 	return application.Turn(r.era+1)<<32 + application.Turn(round)
 }
 
-// chooseLead returns the lead that follows leadRounds at a load of bytesPerSecond.
-func chooseLead(leadRounds chain.Round, bytesPerSecond int) (chosen chain.Round) {
+// chooseLead returns the lead that follows leadRounds with blocks of blockBytes in rounds of duration.
+func chooseLead(leadRounds chain.Round, blockBytes int, duration time.Duration) (chosen chain.Round) {
 	for index, rate := range leadRates {
+		minBytes := max(minStreamedBytes, int(time.Duration(rate)*duration/time.Second))
 		if index < int(leadRounds) {
-			rate = rate * leadEndPercent / 100
+			minBytes = minBytes * leadEndPercent / 100
 		}
-		if bytesPerSecond >= rate {
+		if blockBytes >= minBytes {
 			chosen++
 		}
 	}
@@ -74,18 +88,22 @@ func chooseLead(leadRounds chain.Round, bytesPerSecond int) (chosen chain.Round)
 func (r *Replica) enterStreamingRound() {
 	state, round, estimate := &r.streaming, r.core.GetRound(), r.estimator.GetEstimate()
 	if state.recipients == nil || state.era != r.era {
-		*state = streamingState{leadRounds: state.leadRounds, era: r.era, recipients: map[chain.Round]chain.ValidatorIndex{}}
+		*state = streamingState{leadRounds: state.leadRounds, blockBytes: state.blockBytes, era: r.era, recipients: map[chain.Round]chain.ValidatorIndex{}}
 	} else if state.round == round {
 		return
 	}
-	state.round, state.forwardAt, state.buildAt = round, consensus.NoDeadline, consensus.NoDeadline
+	state.round, state.forwardAt = round, consensus.NoDeadline
 	r.config.Application.ReleaseTurns(r.getTurn(round) - 1)
+	if !r.stages.verify.hasJob(StageValidatePayload) {
+		r.payloads.parts.releaseParts(round)
+	}
 	r.payloads.parts.pruneParts(round)
 	maps.DeleteFunc(state.recipients, func(other chain.Round, _ chain.ValidatorIndex) bool { return other < round })
 	state.ownParts = slices.DeleteFunc(state.ownParts, func(own *part) bool { return own.round < round })
 	// A validator that is a quorum alone limits its payloads to its uplink instead.
 	if size, isKnown := r.core.GetRecentPayloadSize(); isKnown && !r.validators.IsQuorum(slices.Max(r.validators.Weights)) {
-		state.leadRounds = chooseLead(state.leadRounds, int(time.Duration(size)*time.Second/max(estimate, time.Millisecond)))
+		state.blockBytes += (r.scalePayloadSize(size) - state.blockBytes) / loadSmoothing
+		state.leadRounds = chooseLead(state.leadRounds, state.blockBytes, estimate)
 	}
 	if state.leadRounds == 0 || r.core.GetPayloadLimit() == 0 {
 		return
@@ -94,9 +112,10 @@ func (r *Replica) enterStreamingRound() {
 	if _, hasForwarded := state.recipients[round]; !hasForwarded {
 		state.forwardAt += estimate * extraForwardPercent / 100
 	}
-	for ahead := round + 1; ahead <= round+state.leadRounds && state.buildAt == consensus.NoDeadline; ahead++ {
-		if leader, found := r.core.FindFirstLeader(ahead); found && leader == r.self && r.findOwnPart(ahead) == nil {
-			state.buildAt, state.builtRound = r.now+estimate*partBuildPercent/100, ahead
+	for ahead := round + 1; ahead <= round+state.leadRounds; ahead++ {
+		isPlanned := slices.ContainsFunc(state.plannedParts, func(planned plannedPart) bool { return planned.round == ahead })
+		if leader, found := r.core.FindFirstLeader(ahead); found && leader == r.self && !isPlanned && r.findOwnPart(ahead) == nil {
+			state.plannedParts = append(state.plannedParts, plannedPart{ahead, round})
 		}
 	}
 }
@@ -130,9 +149,15 @@ func (r *Replica) advanceStreaming() {
 	if r.hasReached(state.forwardAt) {
 		r.forwardEarly()
 	}
-	if r.hasReached(state.buildAt) {
-		state.buildAt = consensus.NoDeadline
-		r.broadcastPart(state.builtRound)
+	if len(state.plannedParts) == 0 {
+		return
+	}
+	// This node's own entries count too.
+	planned := state.plannedParts[0]
+	if state.round > planned.forwardRound || 100*(r.config.Application.CountForwarders()+1) > partBuildPercent*r.validators.Len() {
+		if state.plannedParts = state.plannedParts[1:]; planned.round >= state.round {
+			r.broadcastPart(planned.round)
+		}
 	}
 }
 
@@ -158,7 +183,7 @@ func (r *Replica) forwardEarly() {
 		return
 	}
 	if entries := r.collectForward(r.core.GetHead(), target); entries != nil {
-		r.sendMessage(leader, r.era, &wire.Forward{Entries: entries})
+		r.sendRoundMessage(wire.Encode(r.era, &wire.Forward{Entries: entries}), leader)
 	}
 }
 
@@ -181,9 +206,15 @@ func (r *Replica) listPendingPayloads(head *dag.Block, endRound chain.Round) []a
 	return payloads
 }
 
+func (r *Replica) scalePayloadSize(size int) int { return size * max(1, r.config.PayloadScale) }
+
+func (r *Replica) isWorthBroadcast(own *part) bool {
+	return r.scalePayloadSize(len(own.encoded)) >= minSentPartBytes
+}
+
 // broadcastPart builds the own part for round from the forwards so far.
 func (r *Replica) broadcastPart(round chain.Round) {
-	maxBytes := r.core.GetPayloadLimit() - 2*application.MaxJoinOverhead
+	maxBytes := min(r.core.GetPayloadLimit(), max(minStreamedBytes, r.streaming.blockBytes)*partPercent/100, r.config.Application.GetPayloadWindow()) - 2*application.MaxJoinOverhead
 	if maxBytes <= 0 || !r.signing.MaySign() {
 		return
 	}
@@ -191,9 +222,10 @@ func (r *Replica) broadcastPart(round chain.Round) {
 	payload := r.buildFromPool(r.listPendingPayloads(r.core.GetHead(), round), maxBytes)
 	r.endStage(StageBuildPayload, begin)
 	encoded := payload.GetBytes()
-	own := &part{sender: r.self, round: round, hash: chain.HashPayload(encoded), encoded: encoded, isChecked: true, payload: payload}
+	own := newPart(r.self, round, encoded)
+	own.isChecked, own.payload = true, payload
 	r.streaming.ownParts = append(r.streaming.ownParts, own)
-	if len(encoded) < minSentPartBytes {
+	if !r.isWorthBroadcast(own) {
 		return
 	}
 	defer r.endStage(StageBroadcast, r.beginStage())
@@ -221,21 +253,37 @@ func (r *Replica) broadcastPart(round chain.Round) {
 func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) application.Payload {
 	state, own := &r.streaming, r.findOwnPart(request.Round)
 	state.partHashes, state.remainder = nil, nil
+	inlineBytes := maxBytes
+	if state.leadRounds != 0 {
+		inlineBytes = max(minStreamedBytes, state.blockBytes) * inlinePercent / 100
+	}
 	if own == nil || len(own.encoded)+2*application.MaxJoinOverhead > maxBytes {
 		state.ownParts = slices.DeleteFunc(state.ownParts, func(other *part) bool { return other == own })
-		return r.buildFromPool(r.listPendingPayloads(request.Parent, 0), maxBytes)
+		return r.buildFromPool(r.listPendingPayloads(request.Parent, 0), min(maxBytes, inlineBytes))
 	}
-	remainder := r.buildFromPool(r.listPendingPayloads(request.Parent, 0), maxBytes-len(own.encoded)-2*application.MaxJoinOverhead)
+	remainderBytes := min(maxBytes-2*application.MaxJoinOverhead, r.config.Application.GetPayloadWindow()) - len(own.encoded)
+	// A build empties the inbox, which may hold the forwards for the next own part.
+	remainder := r.getEmptyPayload()
+	if len(state.plannedParts) == 0 {
+		remainder = r.buildFromPool(r.listPendingPayloads(request.Parent, 0), max(0, min(remainderBytes, inlineBytes)))
+	}
 	joined, err := r.config.Application.JoinPayloads(own.payload, remainder)
 	if err != nil {
 		// The entries of the part are forwarded again.
 		r.config.Logger.Warn("could not join the own part", "round", request.Round, "error", err)
 		return remainder
 	}
-	if len(own.encoded) >= minSentPartBytes {
+	if r.isWorthBroadcast(own) {
 		state.partHashes, state.remainder = []chain.Hash{own.hash}, remainder.GetBytes()
 	}
 	return joined
+}
+
+// getEmptyPayload relies on the contract that an empty byte string is a valid payload.
+func (r *Replica) getEmptyPayload() application.Payload {
+	payload, err := r.config.Application.DecodePayload(nil)
+	r.recordFailure(err)
+	return payload
 }
 
 // citeOwnParts returns proposal with the hashes of its parts in place of their entries.

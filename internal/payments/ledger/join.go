@@ -12,7 +12,6 @@ import (
 // JoinPayloads implements application.Executor. Each account keeps the form that its part gives it.
 func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload, error) {
 	joined := new(Payload)
-	joined.signatures.verdict.Store(signaturesValid)
 	entryCount, maxBytes := 0, 0
 	for _, part := range parts {
 		part := part.(*Payload)
@@ -22,13 +21,16 @@ func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload
 		if part.encoded[0] != payloadVersion {
 			return nil, fmt.Errorf("%w part: version is %d, expected %d", chain.ErrInvalid, part.encoded[0], payloadVersion)
 		}
-		if part.signatures.verdict.Load() != signaturesValid {
-			joined.signatures.verdict.Store(signaturesUnchecked)
+		if part.signatures.verdict.Load() == signaturesValid && joined.signatures.validCount == entryCount {
+			joined.signatures.validCount += len(part.entries)
 		}
 		entryCount, maxBytes = entryCount+len(part.entries), maxBytes+len(part.encoded)+application.MaxJoinOverhead
 	}
 	if entryCount == 0 {
 		return &Payload{}, nil
+	}
+	if joined.signatures.validCount == entryCount {
+		joined.signatures.verdict.Store(signaturesValid)
 	}
 	joined.entries = allocateEntries(entryCount)[:0]
 	for _, part := range parts {

@@ -20,6 +20,8 @@ const (
 // signatureState is what is known of a payload's signatures.
 type signatureState struct {
 	verdict atomic.Uint32
+	// validCount is the number of leading entries that came from checked parts.
+	validCount int
 	// checkMutex makes a second caller of CheckSignatures wait for the verdict of the first.
 	checkMutex sync.Mutex
 }
@@ -53,16 +55,17 @@ func (l *Ledger) checkSignatures(payload *Payload) {
 	}
 	batch := signatureBatches.Get().(*signatureBatch)
 	defer signatureBatches.Put(batch)
-	entryCount := len(payload.entries)
+	entries := payload.entries[payload.signatures.validCount:]
+	entryCount := len(entries)
 	batch.checks = slices.Grow(batch.checks[:0], entryCount)
 	batch.messages = slices.Grow(batch.messages[:0], entryCount)[:entryCount]
 	defer clear(batch.checks[:entryCount])
 	var isVerified []bool
 	if l.findVerified != nil {
-		isVerified = l.findVerified(payload.entries)
+		isVerified = l.findVerified(entries)
 	}
-	for index := range payload.entries {
-		if entry := &payload.entries[index]; isVerified == nil || !isVerified[index] {
+	for index := range entries {
+		if entry := &entries[index]; isVerified == nil || !isVerified[index] {
 			batch.checks = append(batch.checks, entry.FillSignatureCheck(entry.ID, &batch.messages[index]))
 		}
 	}

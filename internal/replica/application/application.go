@@ -166,6 +166,10 @@ type Pool interface {
 	// HasPending reports whether this node holds accepted or forwarded entries
 	// that are not executed. An idle network lengthens its rounds.
 	HasPending() bool
+	// CountForwarders returns the number of validators whose batches wait for BuildPayload.
+	CountForwarders() int
+	// GetPayloadWindow returns the limit on the bytes of a block that this node builds, with all its parts.
+	GetPayloadWindow() int
 	// PreparePayload does a part of the next BuildPayload's work while the leader waits for units.
 	// It returns quickly if few entries are new.
 	PreparePayload(unexecuted []Payload)

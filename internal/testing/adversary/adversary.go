@@ -122,6 +122,8 @@ var constructors = map[string]func(*Attacker) attack{
 	"old_payload_requests":   newOldPayloadRequests,
 	"padded_catchup":         newPaddedCatchUp,
 	"single_unit_responses":  newSingleUnitResponses,
+	"bad_parts":              newBadParts,
+	"part_flood":             newPartFlood,
 	"lease_flood":            newLeaseFlood,
 	"lease_censor":           newLeaseCensor,
 

@@ -114,7 +114,7 @@ func (a *Attacker) isOwnProposal(message []byte) bool {
 		return message[0] == wire.KindProposal
 	}
 	shard, err := broadcast.DecodeShard(a.config.Network, message)
-	return err == nil && shard.Key.Leader == a.config.Index
+	return err == nil && shard.Key.Leader == a.config.Index && !shard.Key.IsPart
 }
 
 // revealsOwnUnits reports whether message can carry the replica's own units.

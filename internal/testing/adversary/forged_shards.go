@@ -43,7 +43,7 @@ type forgedShards struct {
 func newForgedShards(attacker *Attacker) attack { return &forgedShards{Attacker: attacker} }
 
 func (f *forgedShards) interceptSend(peer transport.PeerID, message []byte) bool {
-	if message[0] != wire.KindShard || f.isOwnProposal(message) {
+	if message[0] != wire.KindShard || f.isOwnProposal(message) || f.isOwnPart(message) {
 		return false
 	}
 	f.transmitMessage(peer, f.corruptMessage(message))

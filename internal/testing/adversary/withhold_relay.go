@@ -20,5 +20,5 @@ func (w withholdingRelay) interceptSend(_ transport.PeerID, message []byte) bool
 		wire.KindEvidenceResponse, wire.KindRefusal, aggregation.KindAggregate:
 		return true
 	}
-	return message[0] == wire.KindShard && !w.isOwnProposal(message)
+	return message[0] == wire.KindShard && !w.isOwnProposal(message) && !w.isOwnPart(message)
 }

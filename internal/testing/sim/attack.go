@@ -102,7 +102,7 @@ func (r *run) findAttackObstacle() string {
 			continue
 		}
 		behavior := subject.spec.Attack.Behaviors[0]
-		needsTurn := strings.HasSuffix(behavior, "_leader") || strings.HasSuffix(behavior, "_proposals") || behavior == "framed_relays"
+		needsTurn := strings.HasSuffix(behavior, "_leader") || strings.HasSuffix(behavior, "_proposals") || behavior == "framed_relays" || behavior == "bad_parts"
 		if needsTurn && r.now > r.heal.time+maxTurnWait && r.isSkippedAsLeader(subject) {
 			continue
 		}

@@ -24,9 +24,10 @@ var (
 	}
 	optionalBehaviors = []string{"withhold_relay", "withhold_relay", "bad_catchup", "invented_tips", "forged_shards",
 		"wrong_preimages", "invalid_confirmations"}
-	// sharedBehaviors and leaseBehaviors are added to all attackers of a scenario or to none.
+	// sharedBehaviors, leaseBehaviors and partBehaviors are added to all attackers of a scenario or to none.
 	sharedBehaviors = []string{"single_unit_responses", "old_payload_requests", "padded_catchup"}
 	leaseBehaviors  = []string{"lease_flood", "lease_censor"}
+	partBehaviors   = []string{"bad_parts", "part_flood", "bad_parts"}
 )
 
 // maxLongEraValidators keeps large random networks affordable.
@@ -97,11 +98,14 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 }
 
 // addSharedBehavior gives the attackers of one scenario in eight one of sharedBehaviors, those of another one of
-// leaseBehaviors, and those of one in sixteen paced_flood.
+// leaseBehaviors, and those of one in sixteen each paced_flood, or one of partBehaviors in a network that streams.
 func (s *Scenario) addSharedBehavior(attackers []int) {
-	behaviors, isAdded := map[uint64][]string{3: leaseBehaviors, 5: {"paced_flood"}, 7: sharedBehaviors, 11: leaseBehaviors, 15: sharedBehaviors}[s.Seed%16]
+	behaviors, isAdded := map[uint64][]string{3: leaseBehaviors, 5: {"paced_flood"}, 7: sharedBehaviors, 11: leaseBehaviors, 13: partBehaviors, 15: sharedBehaviors}[s.Seed%16]
 	if !isAdded {
 		return
+	}
+	if s.Seed%16 == 13 {
+		s.EnableStreaming()
 	}
 	for _, index := range attackers {
 		attack := *s.Nodes[index].Attack

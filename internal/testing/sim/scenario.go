@@ -24,6 +24,8 @@ type Scenario struct {
 	// SiteDelays, if set, has the one-way delay between each two values of NodeSpec.Site.
 	SiteDelays [][]time.Duration
 	Costs      Costs
+	// PayloadScale is that of replica.Config.
+	PayloadScale int
 	// Burst applies to the load of MeasureLatency.
 	Burst Burst
 	// MaxJobDelay is the greatest random duration of a payload check, an execution or a sync.

@@ -30,6 +30,12 @@ func (a *Application) ReleaseTurns(last application.Turn) {
 	maps.DeleteFunc(a.holds.turns, func(_ string, turn application.Turn) bool { return turn <= last })
 }
 
+// CountForwarders implements application.Pool.
+func (a *Application) CountForwarders() int { return len(a.forwarded) }
+
+// GetPayloadWindow implements application.Pool.
+func (a *Application) GetPayloadWindow() int { return int(a.network.Parameters.MaxPayloadBytes) }
+
 func (a *Application) listUnheld() []string {
 	return slices.DeleteFunc(slices.Clone(a.accepted), func(entry string) bool { return a.holds.turns[trimPadding(entry)] != 0 })
 }

@@ -96,14 +96,20 @@ func (a *Application) BuildPayload(
 	a.removeExecuted()
 	candidates := a.listUnheld()
 	var invalidForwarders []transport.PeerID
+	// positions holds the index of each entry in its batch, by which the forwarders share a full payload.
+	positions := map[string]int{}
 	for _, peer := range slices.Sorted(maps.Keys(a.forwarded)) {
 		if slices.ContainsFunc(a.forwarded[peer], isForged) {
 			invalidForwarders = append(invalidForwarders, peer)
-		} else {
-			candidates = append(candidates, a.forwarded[peer]...)
+			continue
+		}
+		candidates = append(candidates, a.forwarded[peer]...)
+		for index, entry := range a.forwarded[peer] {
+			positions[trimPadding(entry)] = index
 		}
 	}
 	clear(a.forwarded)
+	slices.SortStableFunc(candidates, func(a, b string) int { return positions[trimPadding(a)] - positions[trimPadding(b)] })
 	return a.selectEntries(candidates, unexecuted, maxBytes), invalidForwarders
 }
 

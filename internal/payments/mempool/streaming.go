@@ -23,3 +23,11 @@ func (p *Pool) HoldForwarded(turn application.Turn) {
 func (p *Pool) ReleaseTurns(last application.Turn) {
 	p.holds.releasedTurn = max(p.holds.releasedTurn, last)
 }
+
+// CountForwarders implements application.Pool.
+func (p *Pool) CountForwarders() (count int) {
+	for index := range p.inbox.forwarders {
+		count += min(1, p.inbox.forwarders[index].transferCount)
+	}
+	return count
+}
