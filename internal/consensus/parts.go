@@ -43,3 +43,9 @@ func (c *Core) IsPunctual(validator chain.ValidatorIndex) bool {
 func (c *Core) RankPartHolder(peer chain.ValidatorIndex) requester.Rank {
 	return c.rankPeer(peer, c.IsPunctual(peer))
 }
+
+// ListDisseminators returns the first count leaders of round, each of which may broadcast a part for it.
+func (c *Core) ListDisseminators(round chain.Round, count int) []chain.ValidatorIndex {
+	leaders := c.rankLeaders(round)
+	return leaders[:min(count, len(leaders))]
+}

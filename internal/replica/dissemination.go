@@ -105,7 +105,10 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 		return
 	}
 	key := shard.Key
-	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) || !r.core.ExpectsBroadcast(key.Round, key.Leader) {
+	if !r.admitEra(peer, key.Era, wire.KindShard, encoded) {
+		return
+	}
+	if (key.IsPart && !r.expectsPart(key.Round, key.Leader)) || (!key.IsPart && !r.core.ExpectsBroadcast(key.Round, key.Leader)) {
 		return
 	}
 	defer r.relayScores.RecordShard(r.now, key, peer)

@@ -109,7 +109,7 @@ func releasePayload(payload application.Payload) {
 }
 
 func (r *Replica) handlePart(sender chain.ValidatorIndex, message *wire.Part) {
-	if len(message.Payload) == 0 || r.payloads.parts.findSentPart(sender, message.Round) != nil || !r.core.ExpectsBroadcast(message.Round, sender) {
+	if len(message.Payload) == 0 || r.payloads.parts.findSentPart(sender, message.Round) != nil || !r.expectsPart(message.Round, sender) {
 		return
 	}
 	// The payload aliases shards that its sender can pad.
@@ -120,6 +120,9 @@ func (r *Replica) handlePart(sender chain.ValidatorIndex, message *wire.Part) {
 func (r *Replica) startPartCheck() bool {
 	leader, _ := r.core.FindLeader()
 	checked := r.payloads.parts.findSentPart(leader, r.core.GetRound())
+	if disseminatorCount > 1 {
+		checked = r.payloads.parts.findMatch(func(stored *part) bool { return !stored.isChecked && r.isCitable(stored, r.core.GetRound()) })
+	}
 	if checked == nil || checked.isChecked || len(checked.encoded) > r.core.GetPayloadLimit() {
 		return false
 	}
@@ -155,6 +158,9 @@ func (c *partCitation) isComplete() bool { return c != nil && !slices.Contains(c
 func (r *Replica) takeCitation(entry *payloadEntry, offer payloadOffer) {
 	if entry.citation == nil && offer.leader == entry.header.Proposer && entry.header.Rules >= chain.RulesVersion2 {
 		entry.citation = &partCitation{offer.partHashes, make([]*part, len(offer.partHashes)), offer.encoded, r.now}
+		for _, hash := range offer.partHashes {
+			r.streaming.citedParts[hash] = offer.round
+		}
 		entry.requestAt = r.now + r.estimator.GetEstimate()*wholeRequestPercent/100
 		r.peers.Payloads.RemoveRequest(entry.header.ID)
 	}

@@ -58,6 +58,8 @@ type streamingState struct {
 	plannedParts []plannedPart
 	// ownParts holds the parts that this node has built for the rounds from round on.
 	ownParts partStore
+	// citedParts holds the round of the proposal that has cited each recent part.
+	citedParts map[chain.Hash]chain.Round
 	// partHashes and remainder replace the payload of the last build in its proposal.
 	partHashes []chain.Hash
 	remainder  []byte
@@ -88,17 +90,18 @@ func chooseLead(leadRounds chain.Round, blockBytes int, duration time.Duration) 
 func (r *Replica) enterStreamingRound() {
 	state, round, estimate := &r.streaming, r.core.GetRound(), r.estimator.GetEstimate()
 	if state.recipients == nil || state.era != r.era {
-		*state = streamingState{leadRounds: state.leadRounds, blockBytes: state.blockBytes, era: r.era, recipients: map[chain.Round]chain.ValidatorIndex{}}
+		*state = streamingState{leadRounds: state.leadRounds, blockBytes: state.blockBytes, era: r.era, citedParts: map[chain.Hash]chain.Round{}, recipients: map[chain.Round]chain.ValidatorIndex{}}
 	} else if state.round == round {
 		return
 	}
 	state.round, state.forwardAt = round, consensus.NoDeadline
 	r.config.Application.ReleaseTurns(r.getTurn(round) - 1)
 	if !r.stages.verify.hasJob(StageValidatePayload) {
-		r.payloads.parts.releaseParts(round)
+		r.payloads.parts.releaseParts(max(round, 1) - 1)
 	}
 	r.payloads.parts.pruneParts(round)
 	maps.DeleteFunc(state.recipients, func(other chain.Round, _ chain.ValidatorIndex) bool { return other < round })
+	maps.DeleteFunc(state.citedParts, func(_ chain.Hash, other chain.Round) bool { return other+retainedPartRounds < round })
 	state.ownParts = slices.DeleteFunc(state.ownParts, func(own *part) bool { return own.round < round })
 	// A validator that is a quorum alone limits its payloads to its uplink instead.
 	if size, isKnown := r.core.GetRecentPayloadSize(); isKnown && !r.validators.IsQuorum(slices.Max(r.validators.Weights)) {
@@ -114,7 +117,7 @@ func (r *Replica) enterStreamingRound() {
 	}
 	for ahead := round + 1; ahead <= round+state.leadRounds; ahead++ {
 		isPlanned := slices.ContainsFunc(state.plannedParts, func(planned plannedPart) bool { return planned.round == ahead })
-		if leader, found := r.core.FindFirstLeader(ahead); found && leader == r.self && !isPlanned && r.findOwnPart(ahead) == nil {
+		if slices.Contains(r.core.ListDisseminators(ahead, disseminatorCount), r.self) && !isPlanned && r.findOwnPart(ahead) == nil {
 			state.plannedParts = append(state.plannedParts, plannedPart{ahead, round})
 		}
 	}
@@ -124,7 +127,7 @@ func (r *Replica) enterStreamingRound() {
 // another leader, or that leader has failed, its entries are released for forward.
 func (r *Replica) hasForwardedEarly(forward consensus.Forward) bool {
 	recipient, found := r.streaming.recipients[forward.Round]
-	if found && recipient == forward.Leaders[0] {
+	if found && (recipient == forward.Leaders[0] || disseminatorCount > 1) {
 		return r.streaming.leadRounds != 0
 	}
 	r.config.Application.ReleaseTurns(r.getTurn(forward.Round))
@@ -154,7 +157,7 @@ func (r *Replica) advanceStreaming() {
 	}
 	// This node's own entries count too.
 	planned := state.plannedParts[0]
-	if state.round > planned.forwardRound || 100*(r.config.Application.CountForwarders()+1) > partBuildPercent*r.validators.Len() {
+	if state.round > planned.forwardRound || 100*(r.config.Application.CountForwarders()+1)*disseminatorCount > partBuildPercent*r.validators.Len() {
 		if state.plannedParts = state.plannedParts[1:]; planned.round >= state.round {
 			r.broadcastPart(planned.round)
 		}
@@ -175,12 +178,23 @@ func (r *Replica) forwardEarly() {
 		state.forwardAt = r.now + r.estimator.GetEstimate()*extraForwardPercent/100
 		r.hasReached(state.forwardAt)
 	}
-	leader, found := r.core.FindFirstLeader(target)
-	if !found || (leader != r.self && !r.isConnected(leader)) {
+	disseminators := r.core.ListDisseminators(target, disseminatorCount)
+	if len(disseminators) == 0 {
+		return
+	}
+	leader := disseminators[int(r.self)%len(disseminators)]
+	if slices.Contains(disseminators, r.self) {
+		leader = r.self
+	}
+	if leader != r.self && !r.isConnected(leader) {
 		return
 	}
 	if state.recipients[target] = leader; leader == r.self {
 		return
+	}
+	if disseminatorCount > 1 {
+		// The next leader may still cite a late part.
+		target++
 	}
 	if entries := r.collectForward(r.core.GetHead(), target); entries != nil {
 		r.sendRoundMessage(wire.Encode(r.era, &wire.Forward{Entries: entries}), leader)
@@ -209,12 +223,12 @@ func (r *Replica) listPendingPayloads(head *dag.Block, endRound chain.Round) []a
 func (r *Replica) scalePayloadSize(size int) int { return size * max(1, r.config.PayloadScale) }
 
 func (r *Replica) isWorthBroadcast(own *part) bool {
-	return r.scalePayloadSize(len(own.encoded)) >= minSentPartBytes
+	return r.scalePayloadSize(len(own.encoded)) >= minSentPartBytes || (disseminatorCount > 1 && len(own.encoded) != 0)
 }
 
 // broadcastPart builds the own part for round from the forwards so far.
 func (r *Replica) broadcastPart(round chain.Round) {
-	maxBytes := min(r.core.GetPayloadLimit(), max(minStreamedBytes, r.streaming.blockBytes)*partPercent/100, r.config.Application.GetPayloadWindow()) - 2*application.MaxJoinOverhead
+	maxBytes := min(r.core.GetPayloadLimit(), max(minStreamedBytes, r.streaming.blockBytes)*partPercent/100, r.config.Application.GetPayloadWindow())/disseminatorCount - 2*application.MaxJoinOverhead
 	if maxBytes <= 0 || !r.signing.MaySign() {
 		return
 	}
@@ -242,6 +256,9 @@ func (r *Replica) broadcastPart(round chain.Round) {
 		collectors = append(collectors, leader)
 	}
 	nextLeader, hasNextLeader := r.core.FindFirstLeader(round + 1)
+	if first, found := r.core.FindFirstLeader(round); found && first != r.self {
+		nextLeader, hasNextLeader = first, true
+	}
 	r.broadcastMessage(broadcast.Key{Era: r.era, Round: round, Leader: r.self, IsPart: true},
 		wire.Encode(r.era, &wire.Part{Round: round, Payload: encoded}), failureRate, nextLeader, hasNextLeader,
 		func(peer chain.ValidatorIndex) bool {
@@ -251,6 +268,9 @@ func (r *Replica) broadcastPart(round chain.Round) {
 
 // buildWithParts returns the payload for request: the own part of that round, if there is one and it fits, and a remainder from the pool.
 func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) application.Payload {
+	if disseminatorCount > 1 {
+		return r.buildWithCitedParts(request, maxBytes)
+	}
 	state, own := &r.streaming, r.findOwnPart(request.Round)
 	state.partHashes, state.remainder = nil, nil
 	inlineBytes := maxBytes

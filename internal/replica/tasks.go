@@ -50,6 +50,7 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 		return false
 	case tasks.Build != nil:
 		r.core.HandleBuiltPayload(*tasks.Build, r.buildPayload(tasks.Build))
+	case r.core.IsCollecting() && disseminatorCount > 1 && r.startPartCheck():
 	case r.core.IsCollecting():
 		r.preparePayload()
 		return false
