@@ -5,7 +5,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/requester"
 )
 
-// The caller may broadcast the entries of a proposal before its round, as a part. The core sees only
+// The caller may broadcast the entries of a proposal before its round, in parts. The core sees only
 // whole payloads. These methods give the caller what it needs to schedule parts.
 
 // GetRecentPayloadSize returns the median payload size of the latest blocks. isKnown is false while the era has too few.

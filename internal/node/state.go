@@ -107,6 +107,7 @@ func (s *chainState) buildReplicaConfig(store *blockstore.Store, replicated appl
 		Connections: offlineConnections{}, IsRetired: s.home.IsRetired(),
 		UplinkBytesPerSecond: s.home.Config.Peers.UplinkMbit * 1_000_000 / 8,
 		Threshold:            chain.Percent(settings.ThresholdPercent), Timing: settings.GetTiming(), Seed: rand.Uint64(), Logger: logger,
+		Streaming:   replica.StreamingConfig{IsCoreShared: new(coreSampler).isShared},
 		GetWallTime: func() chain.Timestamp { return types.NewTimestamp(time.Now()) },
 	}
 }

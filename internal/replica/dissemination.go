@@ -45,7 +45,7 @@ func newRelayBudgets(network *chain.Network) []tokenbucket.Bucket {
 
 func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	defer r.endStage(StageBroadcast, r.beginStage())
-	encoded := wire.Encode(r.era, r.citeOwnParts(proposal))
+	encoded := wire.Encode(r.era, r.citeParts(proposal))
 	r.payloads.drain.recordBroadcast(r.now, len(encoded))
 	failureRate := usualFailureRate
 	if !r.hasQuorumMargin() {

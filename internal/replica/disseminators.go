@@ -4,59 +4,108 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
-	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 )
 
-// With several disseminators, the first leaders of a round each build a part from a share of the
-// forwarders. Whoever proposes in that round or the next cites the valid parts that it holds.
+const (
+	// The first disseminatorCount leaders of a round each build a part for it.
+	disseminatorCount = 4
+	// While validators stream, the timeout fits short rounds. So the parts of a round have at most
+	// partPercent of the recent payload size, and a backlog goes into several rounds.
+	partPercent = 200
+	// partFailureRate is the share of the receivers that a part may miss, because they can fetch it in time.
+	partFailureRate = 0.15
+)
 
-// disseminatorCount is the number of validators that build a part for one round.
-const disseminatorCount = 4
+type disseminatorState struct {
+	plannedParts []plannedPart
+	// ownParts holds the parts of this node that a proposal may still cite.
+	ownParts partStore
+}
+
+// plannedPart is a part that is still to be built for round, whose forwards are sent in forwardRound.
+type plannedPart struct{ round, forwardRound chain.Round }
 
 // expectsPart allows for one disseminator more, since a node that lags may have an outdated order.
 func (r *Replica) expectsPart(round chain.Round, sender chain.ValidatorIndex) bool {
 	return round+retainedPartRounds >= r.core.GetRound() && slices.Contains(r.core.ListDisseminators(round, disseminatorCount+1), sender)
 }
 
-// isCitable reports whether a proposal of round may cite stored.
-func (r *Replica) isCitable(stored *part, round chain.Round) bool {
-	_, isCited := r.streaming.citedParts[stored.hash]
-	return !isCited && stored.round <= round && stored.round+1 >= round
+// chooseDisseminator divides the validators among the connected disseminators of round.
+func (r *Replica) chooseDisseminator(round chain.Round) (_ chain.ValidatorIndex, found bool) {
+	disseminators := r.core.ListDisseminators(round, disseminatorCount)
+	if slices.Contains(disseminators, r.self) {
+		return r.self, true
+	}
+	disseminators = slices.DeleteFunc(disseminators, func(peer chain.ValidatorIndex) bool { return !r.isConnected(peer) })
+	if len(disseminators) == 0 {
+		return 0, false
+	}
+	return disseminators[int(r.self)%len(disseminators)], true
 }
 
-// buildWithCitedParts returns the payload for request: the citable parts that fit, and a remainder from the pool.
-func (r *Replica) buildWithCitedParts(request *consensus.BuildRequest, maxBytes int) application.Payload {
+func (r *Replica) planOwnParts() {
+	state, round := &r.streaming, r.core.GetRound()
+	for ahead := round + 1; ahead <= round+leadRounds; ahead++ {
+		isPlanned := slices.ContainsFunc(state.plannedParts, func(planned plannedPart) bool { return planned.round == ahead })
+		if !isPlanned && state.ownParts.findSentPart(r.self, ahead) == nil && slices.Contains(r.core.ListDisseminators(ahead, disseminatorCount), r.self) {
+			state.plannedParts = append(state.plannedParts, plannedPart{ahead, round})
+		}
+	}
+}
+
+// broadcastDuePart builds the next part once two-thirds of its forwarders have sent entries, or else a round later.
+func (r *Replica) broadcastDuePart() {
 	state := &r.streaming
-	state.partHashes, state.remainder = nil, nil
-	if state.leadRounds == 0 && len(r.payloads.parts) == 0 {
-		return r.buildFromPool(r.listPendingPayloads(request.Parent, 0), maxBytes)
+	if len(state.plannedParts) == 0 {
+		return
 	}
-	var payloads []application.Payload
-	maxBytes -= application.MaxJoinOverhead
-	for _, stored := range r.payloads.parts {
-		size := len(stored.encoded) + application.MaxJoinOverhead
-		if !r.isCitable(stored, request.Round) || size >= maxBytes || len(payloads) == wire.MaxPartCount {
-			continue
-		}
-		if !stored.isChecked {
-			stored.isChecked = true
-			if payload, err := r.config.Application.ValidatePayload(stored.encoded); err == nil {
-				stored.payload = payload
-			}
-		}
-		if stored.payload != nil {
-			payloads, state.partHashes, maxBytes = append(payloads, stored.payload), append(state.partHashes, stored.hash), maxBytes-size
-			state.citedParts[stored.hash] = request.Round
+	planned, expectedCount := state.plannedParts[0], (r.validators.Len()-1)/disseminatorCount
+	if state.round > planned.forwardRound || 3*r.config.Application.CountForwarders() >= 2*expectedCount {
+		if state.plannedParts = state.plannedParts[1:]; planned.round >= state.round && r.signing.MaySign() {
+			r.broadcastPart(planned.round)
 		}
 	}
-	remainder := r.buildFromPool(append(r.listPendingPayloads(request.Parent, 0), payloads...), min(maxBytes, max(minStreamedBytes, state.blockBytes)*inlinePercent/100))
-	joined, err := r.config.Application.JoinPayloads(append(payloads, remainder)...)
-	if err != nil {
-		state.partHashes = nil
-		return remainder
+}
+
+// getPartLimit returns the limit on the bytes of an own part.
+func (r *Replica) getPartLimit() int {
+	return min(r.core.GetPayloadLimit(), r.streaming.scaleRecentSize(partPercent), r.config.Application.GetPayloadWindow()) /
+		min(disseminatorCount, r.validators.Len())
+}
+
+// broadcastPart builds the own part for round from the forwards so far.
+func (r *Replica) broadcastPart(round chain.Round) {
+	begin := r.beginStage()
+	payload := r.buildFromPool(r.listPendingPayloads(r.core.GetHead()), r.getPartLimit())
+	r.endStage(StageBuildPayload, begin)
+	own := newPart(r.self, round, payload.GetBytes())
+	own.isChecked, own.payload = true, payload
+	if r.streaming.ownParts = append(r.streaming.ownParts, own); len(own.encoded) == 0 {
+		return
 	}
-	state.remainder = remainder.GetBytes()
-	return joined
+	defer r.endStage(StageBroadcast, r.beginStage())
+	r.payloads.parts.addPart(own, r.core.GetRound())
+	r.counters.PartsSent++
+	failureRate := partFailureRate
+	if !r.hasQuorumMargin() {
+		failureRate = usualFailureRate
+	}
+	// The collectors until round have no time to relay.
+	var collectors []chain.ValidatorIndex
+	for earlier := r.core.GetRound(); earlier < round; earlier++ {
+		leader, _ := r.core.FindFirstLeader(earlier)
+		collectors = append(collectors, leader)
+	}
+	// The whole part goes to the leader that is to cite it, or to its successor.
+	leader, hasLeader := r.core.FindFirstLeader(round)
+	if leader == r.self {
+		leader, hasLeader = r.core.FindFirstLeader(round + 1)
+	}
+	r.broadcastMessage(broadcast.Key{Era: r.era, Round: round, Leader: r.self, IsPart: true},
+		wire.Encode(r.era, &wire.Part{Round: round, Payload: own.encoded}), failureRate, leader, hasLeader,
+		func(peer chain.ValidatorIndex) bool {
+			return r.core.IsPunctual(peer) && !slices.Contains(collectors, peer)
+		})
 }

@@ -55,8 +55,7 @@ type Config struct {
 	Reads freshness.ReadQueue
 	// UplinkBytesPerSecond selects the code of a broadcast: a slow uplink takes more and smaller shards.
 	UplinkBytesPerSecond int
-	// PayloadScale, if above 1, makes each payload count as that many times its size for streaming, so that small simulations stream.
-	PayloadScale int
+	Streaming            StreamingConfig
 	// Threshold is the node's own finality threshold.
 	Threshold chain.Percent
 	Timing    consensus.Timing

@@ -50,7 +50,7 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 		return false
 	case tasks.Build != nil:
 		r.core.HandleBuiltPayload(*tasks.Build, r.buildPayload(tasks.Build))
-	case r.core.IsCollecting() && disseminatorCount > 1 && r.startPartCheck():
+	case r.core.IsCollecting() && r.startPartCheck():
 	case r.core.IsCollecting():
 		r.preparePayload()
 		return false
@@ -238,7 +238,7 @@ func (r *Replica) listEffectivePayloads(head *dag.Block) []application.Payload {
 
 func (r *Replica) preparePayload() {
 	defer r.endStage(StagePreparePayload, r.beginStage())
-	r.config.Application.PreparePayload(r.listPendingPayloads(r.core.GetHead(), 0))
+	r.config.Application.PreparePayload(r.listPendingPayloads(r.core.GetHead()))
 }
 
 func (r *Replica) buildPayload(request *consensus.BuildRequest) []byte {
@@ -266,11 +266,11 @@ func (r *Replica) buildFromPool(pending []application.Payload, maxBytes int) app
 
 func (r *Replica) forwardEntries(forward consensus.Forward) (hasSent bool) {
 	defer r.endStage(StageForward, r.beginStage())
-	if r.hasForwardedEarly(forward) {
+	if r.sendPartReceipt(forward); r.hasForwardedEarly(forward) {
 		return false
 	}
 	entries := r.collectForward(forward.Head, forward.Round)
-	if r.streaming.leadRounds == 0 {
+	if !r.streaming.isActive {
 		r.scheduleTopUps(forward)
 	}
 	if entries == nil {

@@ -10,7 +10,7 @@ import (
 // MaxPartCount limits the parts that one proposal names.
 const MaxPartCount = 32
 
-// Part carries entries that the sender broadcasts before the proposal of Round, which names them by the hash of Payload.
+// Part carries entries that a disseminator broadcasts before the proposal of Round, which names them by the hash of Payload.
 type Part struct {
 	Round   chain.Round
 	Payload []byte

@@ -9,6 +9,21 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
+// ValidatePart implements application.Executor.
+func (l *Ledger) ValidatePart(encoded []byte) (application.Payload, error) {
+	if err := checkPartVersion(encoded); err != nil {
+		return nil, err
+	}
+	return l.ValidatePayload(encoded)
+}
+
+func checkPartVersion(encoded []byte) error {
+	if len(encoded) != 0 && encoded[0] != payloadVersion {
+		return fmt.Errorf("%w part: version is %d, expected %d", chain.ErrInvalid, encoded[0], payloadVersion)
+	}
+	return nil
+}
+
 // JoinPayloads implements application.Executor. Each account keeps the form that its part gives it.
 func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload, error) {
 	joined := new(Payload)
@@ -18,8 +33,8 @@ func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload
 		if len(part.entries) == 0 {
 			continue
 		}
-		if part.encoded[0] != payloadVersion {
-			return nil, fmt.Errorf("%w part: version is %d, expected %d", chain.ErrInvalid, part.encoded[0], payloadVersion)
+		if err := checkPartVersion(part.encoded); err != nil {
+			return nil, err
 		}
 		if part.signatures.verdict.Load() == signaturesValid && joined.signatures.validCount == entryCount {
 			joined.signatures.validCount += len(part.entries)

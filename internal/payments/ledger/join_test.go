@@ -80,6 +80,8 @@ func TestJoinRefusesWhatNoPayloadCanHold(t *testing.T) {
 	part := buildTestPayload(t, h.Ledger, h.signTransfer(0, 1, 1, 1))
 	_, err := h.JoinPayloads(part, buildTestPayload(t, h.Ledger, newSignedTransfer(0, 1, 300, 0)))
 	requireErrorIs(t, err, chain.ErrInvalid)
+	_, err = h.ValidatePart(buildTestPayload(t, h.Ledger, newSignedTransfer(0, 1, 300, 0)).GetBytes())
+	requireErrorIs(t, err, chain.ErrInvalid)
 	count := int(h.config.Network.Parameters.MaxPayloadBytes) / minEntrySize
 	_, err = h.JoinPayloads(slices.Repeat([]application.Payload{part}, count)...)
 	requireErrorIs(t, err, chain.ErrInvalid)

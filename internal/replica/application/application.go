@@ -43,6 +43,8 @@ type Executor interface {
 	// DecodePayload is PrecheckPayload for a payload of any era that is final, or that this node
 	// accepted before it restarted.
 	DecodePayload(encoded []byte) (Payload, error)
+	// ValidatePart is ValidatePayload that also refuses what JoinPayloads would. Any goroutine may call it.
+	ValidatePart(encoded []byte) (Payload, error)
 	// JoinPayloads returns a payload with the entries of parts, in order, and keeps what is known of their
 	// signatures. Its size differs from their sum by at most MaxJoinOverhead for each part. The result is the one that
 	// PrecheckPayload gives for its bytes, and an error wraps chain.ErrInvalid. Any goroutine may call it.

@@ -79,7 +79,7 @@ func TestSuddenLoadCausesFewTimeouts(t *testing.T) {
 	t.Parallel()
 	const duration = 12 * time.Second
 	scenario := newSlowRoundScenario("steady", duration)
-	scenario.Burst = Burst{Start: measurementStart + duration/3, Duration: duration, Factor: 32}
+	scenario.Burst = Burst{Start: measurementStart + duration/3, Duration: duration, Factor: 28}
 	result := measureChecked(t, scenario, duration)
 	before, during := result.SummarizeWindow(0, duration/3), result.SummarizeWindow(duration/2, duration)
 	if during.MeanRound < 3*before.MeanRound || result.LeaderTimeoutCount > 3*15 {

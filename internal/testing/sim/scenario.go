@@ -24,7 +24,7 @@ type Scenario struct {
 	// SiteDelays, if set, has the one-way delay between each two values of NodeSpec.Site.
 	SiteDelays [][]time.Duration
 	Costs      Costs
-	// PayloadScale is that of replica.Config.
+	// PayloadScale is that of replica.StreamingConfig.
 	PayloadScale int
 	// Burst applies to the load of MeasureLatency.
 	Burst Burst

@@ -1,10 +1,20 @@
 package sim
 
-import "time"
+import (
+	"time"
 
-// EnableStreaming makes leaders stream parts at a load of a few entries per round. The lead then rises and falls with that load.
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
+
+// getStreamingConfig ignores shared cores after EnableStreaming.
+func (s *Scenario) getStreamingConfig() replica.StreamingConfig {
+	return replica.StreamingConfig{PayloadScale: s.PayloadScale, IsCoreShared: func() bool { return s.Costs.NodesPerCore > 1 && s.PayloadScale == 0 }}
+}
+
+// EnableStreaming makes leaders stream parts at a load of a few entries per round. Streaming then begins and ends with that load.
 func (s *Scenario) EnableStreaming() *Scenario {
-	s.PayloadScale, s.SubmitInterval = 16<<10, 15*time.Millisecond
+	s.PayloadScale, s.SubmitInterval = 32<<10, 15*time.Millisecond
 	return s
 }
 
@@ -14,4 +24,8 @@ func GenerateStreamingScenario(seed uint64, validatorCount int) *Scenario {
 		return GenerateScenario(seed/2, validatorCount).EnableStreaming()
 	}
 	return GenerateAttackScenario(seed/2, validatorCount).EnableStreaming()
+}
+
+func (a chargedApplication) ValidatePart(encoded []byte) (application.Payload, error) {
+	return a.ValidatePayload(encoded)
 }

@@ -40,6 +40,11 @@ func (a *Application) listUnheld() []string {
 	return slices.DeleteFunc(slices.Clone(a.accepted), func(entry string) bool { return a.holds.turns[trimPadding(entry)] != 0 })
 }
 
+// ValidatePart implements application.Executor.
+func (a *Application) ValidatePart(encoded []byte) (application.Payload, error) {
+	return a.ValidatePayload(encoded)
+}
+
 // JoinPayloads implements application.Executor.
 func (a *Application) JoinPayloads(parts ...application.Payload) (application.Payload, error) {
 	var entries []string
