@@ -198,3 +198,12 @@ func TestLongKnownIssuePrivateProposalsDelayTheResumption(t *testing.T) {
 		return result.Violation
 	})
 }
+
+// Hostile validators with almost a third of the weight count in rounds and in no certificate, partly beside restarted validators.
+func TestAttackScenariosThatResumedAfterElevenRoundsResumeInTime(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range []*Scenario{GenerateAttackScenario(94000064, 100), GenerateAttackScenario(131000318, 0), GenerateAttackScenario(94008922, 25)} {
+		scenario.StopsAtResumption = true
+		runChecked(t, scenario)
+	}
+}
