@@ -12,6 +12,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [One budget for the API](decisions/api-budget.md)
 - [Memory that no API limit counted](decisions/api-memory.md)
 - [The change of an era](decisions/era-handover.md)
+- [Following the validator set in a running node](decisions/epochs.md)
 - [Signed changes, and verifiers that follow them](decisions/governance.md)
 - [The AVX2 verifier](decisions/avx2-verifier.md)
 - [Nodes could falsify a balance or omit history](decisions/balances-without-a-proof.md)

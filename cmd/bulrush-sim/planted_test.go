@@ -125,7 +125,7 @@ func writeTemporaryFile(t *testing.T, name, content string) (path string) {
 
 // TestPlantedBugsAreFound checks that each replacement still applies and, with -planted, that random seeds expose it.
 func TestPlantedBugsAreFound(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, plantedProofBugs) {
+	for _, bug := range slices.Concat(plantedBugs, plantedEpochBugs, plantedProofBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			overlayPath := bug.writeOverlay(t)
 			if !*buildsPlantedBugs {

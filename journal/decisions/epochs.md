@@ -1,0 +1,48 @@
+# Epochs: how a running node follows the validator set
+
+The rules are in [the protocol](../../docs/protocol.md#epochs). Signed changes and transition proofs are in
+[governance.md](governance.md).
+
+## Problem
+
+About 500 places read the validator set from the genesis, and one number served as the validator's identity, its
+position in a panorama and its peer id. The set must grow, replace about 40 keys a week for years, and change
+without a gap of more than 0.5 s.
+
+## Options and choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Identity | Stable indexes. A removed validator leaves a vacant index of weight 0, which a later joiner reuses. | Three id spaces (validator, era index, peer) need a translation at every boundary, and a missed one compiles. Compaction renumbers validators that did not change, so every connection and estimator would move. |
+| Observer ids | They start at 1024, above every index. | Starting at the size of the set, which now grows. |
+| Per-set components | The replica rebuilds them at the boundary. | Resizing each: many small state machines. Reopening the replica: it drops connections and subscriptions at every change. A node still does that when its own role changes, which is rare and reuses the start-up path. |
+| The latest set outside the replica | `Network` values share one cell (`GetLatest`) and link to their predecessors. | A setter on each component. |
+| Messages across the boundary | Each link carries an epoch notice, and a node decodes set-dependent messages only from peers in its own epoch. | An epoch in each message costs bytes in every round for an event that is rare. |
+| A node whose key or set is unknown to the peer | The listener offers the missing transitions before the handshake. They verify themselves. | Connecting as an observer needs a free observer slot, which an attacker can fill. |
+| A joiner's lease | Requested after activation. The continuing active validators must be a quorum of the new set, or the change is not applied. | A lease before activation needs signatures of keys outside the set. |
+| Time of activation | The era ends early, at a checkpoint of the old quorum. | Waiting for the regular end delays the removal of a stolen key. |
+| Storage | One record per epoch, never pruned: the transition and its last block. A replica therefore always runs in the latest epoch that it knows. | Deriving epochs from blocks, which are pruned. |
+
+## Bugs that the simulator found
+
+- A leaver was the only holder of a transition, and as an observer it did not answer requests.
+- Replaying the log of the previous epoch lacked evidence that the new epoch had dropped.
+- An observer with a retired key did not notice that its next key had become active.
+- The request timeout estimator kept the old weights.
+- After a failed log rewrite, the core and the set belonged to different epochs.
+- Datagram shards overtook the epoch notice.
+- Idle rounds delayed a change by 4 s.
+
+## Measurements
+
+- Simulator, 16 validators, 7 changes: the longest gap is 219 ms, against 126 ms without changes.
+- `scenarios/membership.yaml`, 30 validators on 4 shared cores, 300 transfers/s, 180 s, one run: 7 epochs, no
+  violation, 54,000 of 54,000 final, p50 74 ms, p99 134 ms, longest gap 199 ms.
+- A joiner on real processes votes about 0.9 s after its activation.
+
+## Limits
+
+- A third of the weight that is banned at once still stops the chain: no quorum remains to certify a change.
+- A set of fewer than four cannot rotate a key, because the continuing validators are no quorum.
+- A role change closes the client connections of that node.
+- A node's thresholds refer to the set of the block. Only clients cap them by the transitions since their anchor.
