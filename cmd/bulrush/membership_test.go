@@ -111,9 +111,10 @@ func TestValidatorsKeysAndParametersChangeOnALiveChain(t *testing.T) {
 	w.waitForStatus(joinerURL, "voting", w.waitForStatus(joinerURL, "voting", 0).Era+1)
 	// On a busy machine the node can be behind. It then accepts the change, and the command names the cause at its timeout.
 	w.requireFailure("no_active_quorum", "governance submit refused.json --node %s --timeout 30s", joinerURL)
-	if output := w.applyChange(joinerURL, "remove.json", "--remove validator-2 --set-parameter transfer_fee=3 --spend "+recipient+"=2"); !strings.Contains(output, "applied at height") {
+	if output := w.applyChange(joinerURL, "remove.json", "--remove validator-2 --set-parameter transfer_fee=3 --spend "+recipient+"=2"); !strings.Contains(output, "%: applied at height") {
 		t.Errorf("the output has no result of the spend:\n%s", output)
 	}
+	w.requireFailure("%: applied at height", "governance submit remove.json --node %s", joinerURL)
 	late := w.requireTransfer(archiveURL, keyFile, recipient, 1)
 	w.waitForBalance(archiveURL, recipient, 5004)
 	requirePage(t, joinerURL, "<td>joiner</td>")

@@ -112,7 +112,8 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 		return fmt.Errorf("the change is for chain id %s, but the genesis has chain id %s", file.ChainID, chainID)
 	}
 	if epoch := governed.findChange(id); epoch != nil {
-		return &membership.Refusal{Cause: membership.CauseReplayed, Detail: fmt.Sprintf("it was applied at height %d", epoch.FirstHeight-1)}
+		refusal := &membership.Refusal{Cause: membership.CauseReplayed, Detail: fmt.Sprintf("it was applied at height %d", epoch.FirstHeight-1)}
+		return errors.Join(refusal, i.waitForSpends(governed, &file.Change, epoch))
 	}
 	var lastErr error
 	wasAccepted := false
