@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -162,4 +163,18 @@ func TestPayChecksRecipientsWithoutAnAccount(t *testing.T) {
 	f.expectError("line 3: amount is 1, but", f.buildArguments(f.url)...)
 	f.writeRows(key.String() + ",1,\n" + types.FormatPortableAddress(key) + ",5000,\n")
 	f.expectJSON(true, formatLine(`{"applied":2}`), f.buildArguments(f.url)...)
+}
+
+func TestPayOutlastsARaisedFee(t *testing.T) {
+	f := newPayFixture(t, "PAYEE,5000,a\n")
+	url := f.startScriptedNode(func(submissionCount int64, _ *api.SubmitRequest) api.Result {
+		if fees := []uint64{3, 1}; submissionCount < 2 {
+			f.ledger.ApplyActions(t, membership.Action{Kind: membership.SetParameter, Name: "transfer_fee", Value: fees[submissionCount]})
+		}
+		if submissionCount == 0 {
+			return api.Result{Status: api.StatusRefused, Reason: api.ReasonFeeTooLow}
+		}
+		return api.Result{}
+	})
+	f.expectJSON(true, formatLine(`{"applied":1,"amount":5000,"fee":1}`), f.buildArguments(url)...)
 }

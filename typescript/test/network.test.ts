@@ -87,16 +87,16 @@ test("six processes with one key make two equal payments, whose records and rece
 });
 
 test("no false result ends a payment or permits a second transfer", async () => {
-  for (const result of [
+  await Promise.all([
     { status: "expired" }, { status: "refused", reason: "invalid_signature" }, { status: "final", outcome: 2, height: 1n }, { status: "final", outcome: 1, height: 2n ** 60n },
-  ]) {
+  ].map(async (result) => {
     const [{ address }, store] = [await createAccount(), new MemoryStore()];
     const deceived = createDeceivedClient("SubmitBatch", () => (deceived.changedCount % 3 < 2 ? encodeBatchResponse(result) : undefined));
     for (let runCount = 0; runCount < 2; runCount++, deceived.changedCount++) {
       assert.equal((await deceived.client.sendPayment(payer, store, { recipient: address, amount: 1000, expiresInSeconds: 20 })).status, "final");
     }
     assert.deepEqual([deceived.changedCount, store.records.length, (await client.getAccount(address)).balance], [6, 1, 1000]);
-  }
+  }));
 });
 
 test("a false expiry of an ordered transfer that is sealed ends as unknown", async () => {

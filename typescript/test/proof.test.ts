@@ -8,12 +8,12 @@ import { verifyProofFile } from "../src/proof/file.js";
 import { OUTCOMES } from "../src/proof/outcome.js";
 import { readVector } from "./vectors.js";
 
-/** A prime, so that the changed bytes fall on every part of a repeated structure. */
-const MUTATION_STRIDE = 13;
+/** The balance repeats the structures of the other vectors, so only some of its bytes are changed. */
+const BALANCE_STRIDE = 13;
 const THRESHOLDS = { certificate: 48, summit: 32, "summit-bans": 47, "rules2/transfer": 41, "rules2/expiry": 41, "rules2/balance": 41 };
 
 /** Yields copies of a JSON value with one change each: a bit, a length, a number or the outcome. */
-function* generateMutations(value: unknown): Generator<unknown> {
+function* generateMutations(value: unknown, stride: number): Generator<unknown> {
   if (typeof value === "number") {
     yield* [value - 1, value + 1, value + 0.5, String(value), null];
   } else if (typeof value === "string" && OUTCOMES.some((outcome) => outcome === value)) {
@@ -23,16 +23,16 @@ function* generateMutations(value: unknown): Generator<unknown> {
   } else if (typeof value === "string") {
     yield* [value.slice(0, -2), `${value}00`, null];
     const bytes = parseHex("value", value);
-    for (let index = 0; index < bytes.length; index += MUTATION_STRIDE) yield bytesToHex(bytes.with(index, bytes[index]! ^ (1 << (index % 8))));
+    for (let index = 0; index < bytes.length; index += stride) yield bytesToHex(bytes.with(index, bytes[index]! ^ (1 << (index % 8))));
   } else if (Array.isArray(value)) {
     yield [...(value as unknown[]), "00".repeat(32)];
     for (const [index, element] of value.entries()) {
       yield value.toSpliced(index, 1);
-      for (const mutation of generateMutations(element)) yield value.with(index, mutation);
+      for (const mutation of generateMutations(element, stride)) yield value.with(index, mutation);
     }
   } else {
     for (const [name, field] of Object.entries(value as object)) {
-      for (const mutation of generateMutations(field)) yield { ...(value as object), [name]: mutation };
+      for (const mutation of generateMutations(field, stride)) yield { ...(value as object), [name]: mutation };
     }
   }
 }
@@ -54,7 +54,7 @@ for (const [name, threshold] of Object.entries(THRESHOLDS)) {
   test(`no mutation of ${name} proves anything else`, async () => {
     const network = loadNetwork(name);
     const expected = await verifyProofFile(network, readVector(name), 1);
-    const mutations = [...generateMutations(JSON.parse(readVector(name)))];
+    const mutations = [...generateMutations(JSON.parse(readVector(name)), name.endsWith("balance") ? BALANCE_STRIDE : 1)];
     assert.ok(mutations.length > 100);
     for (const mutation of mutations) {
       const result = await verifyProofFile({ ...network, epochs: [network.epochs[0]] }, JSON.stringify(mutation), 1).catch((error: unknown) => error);
