@@ -73,6 +73,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Overload control by time](decisions/overload-control.md)
 - [One pacemaker](decisions/pacemaker.md)
 - [Floods of small packets](decisions/packet-floods.md)
+- [Payloads in parts, ahead of their proposals](decisions/payload-parts.md)
 - [Equal payments got each other's results](decisions/payment-attribution.md)
 - [The peer send path](decisions/peer-send-path.md)
 - [Three ways around the pool's limits](decisions/pool-limits.md)

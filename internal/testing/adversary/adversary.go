@@ -123,6 +123,7 @@ var constructors = map[string]func(*Attacker) attack{
 	"padded_catchup":         newPaddedCatchUp,
 	"single_unit_responses":  newSingleUnitResponses,
 	"bad_parts":              newBadParts,
+	"leader_only_parts":      newLeaderOnlyParts,
 	"part_flood":             newPartFlood,
 	"lease_flood":            newLeaseFlood,
 	"lease_censor":           newLeaseCensor,

@@ -87,6 +87,7 @@ func (b *badParts) sendProposal(proposal *wire.Proposal, block *chain.Block) {
 	encoded := b.encodeMessage(&wire.Proposal{Batch: proposal.Batch, PartHashes: []chain.Hash{hash}, Payload: remainder})
 	for index, peer := range b.listTargets() {
 		switch {
+		case tactic == tacticWithheldPart:
 		case tactic == tacticWrongJoin, index%3 == 0 && (tactic == tacticRarePart || tactic == tacticForkedPart):
 			b.sendAttackMessage(peer, encodedPart)
 		case tactic == tacticForkedPart:

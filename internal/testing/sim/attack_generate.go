@@ -27,7 +27,7 @@ var (
 	// sharedBehaviors, leaseBehaviors and partBehaviors are added to all attackers of a scenario or to none.
 	sharedBehaviors = []string{"single_unit_responses", "old_payload_requests", "padded_catchup"}
 	leaseBehaviors  = []string{"lease_flood", "lease_censor"}
-	partBehaviors   = []string{"bad_parts", "part_flood", "bad_parts"}
+	partBehaviors   = []string{"leader_only_parts", "bad_parts"}
 )
 
 // maxLongEraValidators keeps large random networks affordable.
@@ -98,18 +98,20 @@ func GenerateAttackScenario(seed uint64, validatorCount int) *Scenario {
 }
 
 // addSharedBehavior gives the attackers of one scenario in eight one of sharedBehaviors, those of another one of
-// leaseBehaviors, and those of one in sixteen each paced_flood, or one of partBehaviors in a network that streams.
+// leaseBehaviors, and those of one in sixteen each paced_flood, or part_flood and one of partBehaviors in a network that streams.
 func (s *Scenario) addSharedBehavior(attackers []int) {
-	behaviors, isAdded := map[uint64][]string{3: leaseBehaviors, 5: {"paced_flood"}, 7: sharedBehaviors, 11: leaseBehaviors, 13: partBehaviors, 15: sharedBehaviors}[s.Seed%16]
+	behaviors, isAdded := map[uint64][]string{3: leaseBehaviors, 5: {"paced_flood"}, 7: sharedBehaviors, 11: leaseBehaviors, 13: {"part_flood"}, 15: sharedBehaviors}[s.Seed%16]
 	if !isAdded {
 		return
 	}
+	var extraBehaviors []string
 	if s.Seed%16 == 13 {
 		s.EnableStreaming()
+		extraBehaviors = []string{partBehaviors[s.Seed/16%2]}
 	}
 	for _, index := range attackers {
 		attack := *s.Nodes[index].Attack
-		attack.Behaviors = append(attack.Behaviors, behaviors[s.Seed/8%uint64(len(behaviors))])
+		attack.Behaviors = append(append(attack.Behaviors, behaviors[s.Seed/8%uint64(len(behaviors))]), extraBehaviors...)
 		s.AddAttacker(index, attack)
 	}
 }

@@ -15,6 +15,8 @@ func (s *Scenario) getStreamingConfig() replica.StreamingConfig {
 // EnableStreaming makes leaders stream parts at a load of a few entries per round. Streaming then begins and ends with that load.
 func (s *Scenario) EnableStreaming() *Scenario {
 	s.PayloadScale, s.SubmitInterval = 32<<10, 15*time.Millisecond
+	// A validator decides on streaming from five blocks of one era.
+	s.Parameters.EraRounds, s.MinDuration = max(s.Parameters.EraRounds, 12), max(s.MinDuration, 3*time.Second)
 	return s
 }
 

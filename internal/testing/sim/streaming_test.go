@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
@@ -51,5 +53,37 @@ func TestBadPartsCostOnlyTheirLeadersTurns(t *testing.T) {
 	if result.FetchedPartCount == 0 || result.JoinedPartCount < 100 || result.LongestGap > 2*time.Second {
 		t.Errorf("%d parts fetched, %d joined and a finality gap of %s, expected some, at least 100 and at most 2s",
 			result.FetchedPartCount, result.JoinedPartCount, result.LongestGap)
+	}
+}
+
+func TestLeaderCitesNoPartThatOnlyItHolds(t *testing.T) {
+	t.Parallel()
+	const attackerCount = 2
+	scenario := newLongEraScenario(7).addAttackers(attackerCount, "leader_only_parts").EnableStreaming()
+	scenario.MinDuration = 8 * time.Second
+	withheld, withheldCount, citedCount := map[chain.Hash]bool{}, 0, 0
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, receiver *node, message []byte) bool {
+			switch _, decoded, _ := wire.Decode(r.network, message); decoded := decoded.(type) {
+			case *wire.Part:
+				// An honest disseminator can later build the same part.
+				leader, _ := sender.replica.GetCore().FindFirstLeader(decoded.Round)
+				if hash := chain.HashPayload(decoded.Payload); sender.isHonest() || int(leader) == int(receiver.id) {
+					withheld[hash] = !sender.isHonest() && r.now > 2*attackStart
+					if withheld[hash] {
+						withheldCount++
+					}
+				}
+			case *wire.Proposal:
+				if sender.isHonest() && slices.ContainsFunc(decoded.PartHashes, func(hash chain.Hash) bool { return withheld[hash] }) {
+					citedCount++
+				}
+			}
+			return false
+		}
+	}
+	if result := runChecked(t, scenario); withheldCount < 5 || citedCount != 0 || result.JoinedPartCount < 100 {
+		t.Errorf("%d parts reached only a leader, %d honest proposals cited one, and %d parts were joined, expected at least 5, none and at least 100",
+			withheldCount, citedCount, result.JoinedPartCount)
 	}
 }
