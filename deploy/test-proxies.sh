@@ -36,8 +36,9 @@ check_proxy() {
   wait_until ./bulrush transfer "${node_flags[@]}" --key devnet/accounts/account-0.key --to "$recipient" --amount 5 --payment-file "$payment_file"
   wait_until ./bulrush account "${node_flags[@]}" "$recipient"
   wait_until curl -fsS --http1.1 --cacert certificate.pem --json '{}' "$url/bulrush.v1.BulrushService/GetStatus"
+  # A node gives 200 or 405 for these. They have no body, because curl fails if a refusal resets its HTTP/2 upload.
   for path in "" bulrush.v1.BulrushService/ListPeers bulrush.v1.BulrushService/%4cistPeers; do
-    [[ $(curl -s -o /dev/null -w '%{http_code}' --cacert certificate.pem --json '{}' "$url/$path") == 404 ]]
+    [[ $(curl -s -o /dev/null -w '%{http_code}' --cacert certificate.pem "$url/$path") == 404 ]]
   done
   echo "ok: port $1, $2"
 }
