@@ -106,7 +106,7 @@ func (r *Replica) replaceNetwork() {
 	r.buildPeerComponents()
 	r.aggregation.sealer.SetValidators(r.validators)
 	r.aggregation.aggregator = aggregation.NewAggregator(r.validators, aggregationGroupSize)
-	r.forgetRetiredKeys()
+	r.forgetRetiredKeys(previous)
 	r.traffic, r.peakForks = keepByKey(r.traffic, previous, network), keepByKey(r.peakForks, previous, network)
 	r.subscription.pausedUntil = keepByKey(r.subscription.pausedUntil, previous, network)
 	r.eraChange.futureMessages = keepByKey(r.eraChange.futureMessages, previous, network)
@@ -138,7 +138,8 @@ func keepByKey[Value any](values []Value, previous, network *chain.Network) []Va
 }
 
 // forgetRetiredKeys removes the headers and the evidence that say nothing about the keys of the current epoch.
-func (r *Replica) forgetRetiredKeys() {
+// previous is the epoch in which the evidence was valid, or nil if that is unknown.
+func (r *Replica) forgetRetiredKeys(previous *chain.Network) {
 	network := r.config.Network
 	headers := make([]*chain.Header, r.validators.Len())
 	for _, header := range r.highestHeaders {
@@ -148,7 +149,8 @@ func (r *Replica) forgetRetiredKeys() {
 	}
 	isRetired := func(evidence *chain.Evidence) bool {
 		// Headers that name a future era have been checked against the key of an earlier epoch.
-		return !evidence.AppliesIn(network) || evidence.Verify(network, r.config.Verifier) != nil
+		isVerified := previous != nil && *evidence.GetKey(previous) == *evidence.GetKey(network)
+		return !evidence.AppliesIn(network) || (!isVerified && evidence.Verify(network, r.config.Verifier) != nil)
 	}
 	reported := slices.DeleteFunc(slices.Clone(r.evidence[:r.reports.evidenceCount]), isRetired)
 	unreported := slices.DeleteFunc(slices.Clone(r.evidence[r.reports.evidenceCount:]), isRetired)
@@ -158,7 +160,7 @@ func (r *Replica) forgetRetiredKeys() {
 // skipEarlierEpochs performs step 4 in memory, for a validator whose log is of an earlier epoch. bindLog makes that durable.
 func (r *Replica) skipEarlierEpochs() {
 	r.retireDAG()
-	r.forgetRetiredKeys()
+	r.forgetRetiredKeys(nil)
 	r.checkpoint, r.isLogOutdated = selectLaterCheckpoint(r.checkpoint, r.config.Epochs.GetCheckpoint()), true
 	r.createCore(nil)
 }

@@ -128,6 +128,10 @@ func (r *Replica) screenEpoch(peer transport.PeerID, encoded []byte) bool {
 		r.handleEpochMessage(peer, encoded)
 		return true
 	}
+	if epoch, isObserver := r.exchange.observers[peer]; isObserver && epoch < r.config.Network.Epoch {
+		// An observer that has lost the notice could verify no later block.
+		r.sendEpochNotice(peer, noticeQueriesEpoch)
+	}
 	if int(peer) >= len(r.exchange.validators) || r.exchange.validators[peer].epoch == r.config.Network.Epoch {
 		return false
 	}

@@ -206,7 +206,7 @@ func (r *Replica) openLog() error {
 	}
 	if !r.isValidator {
 		r.core, r.observerHome = nil, home
-		r.forgetRetiredKeys()
+		r.forgetRetiredKeys(nil)
 		return nil
 	}
 	if r.log == nil {

@@ -224,8 +224,14 @@ func (r *run) findObstacle() string {
 		r.heal.targetHeight = r.finalHeight
 	}
 	votesInLastEra := func(home *node) bool {
-		// The only validator of a set sends no units.
-		isAlone := home.getWeight() == r.latest.Validators.TotalWeight && len(r.scenario.Changes) != 0
+		// The only validator of a set that is not banned sends no units.
+		unbannedWeight := r.latest.Validators.TotalWeight
+		for index, weight := range r.latest.Validators.Weights {
+			if slices.Contains(home.evidence, chain.ValidatorIndex(index)) {
+				unbannedWeight -= weight
+			}
+		}
+		isAlone := home.getWeight() == unbannedWeight && len(r.scenario.Changes) != 0
 		return home.isRunning() && home.state == replica.StateVoting && (home.lastPublished.era >= lastEra || isAlone)
 	}
 	var equivocators []chain.ValidatorIndex

@@ -3,6 +3,8 @@
 package simd
 
 import (
+	"sync/atomic"
+
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
@@ -18,19 +20,35 @@ type keyTable struct {
 	points       []affineBatch
 }
 
+// lastMultiples maps each key A of the last table with fixed keys to the encoding of [2^128]A. A stored map is
+// immutable. It saves a scalar multiplication for each key that remains when the validator set changes.
+var lastMultiples atomic.Pointer[map[chain.PublicKey]*[32]byte]
+
+// computeMultiple returns the encoding of [2^128]A, or nil if key is not on the curve.
+func computeMultiple(key chain.PublicKey) *[32]byte {
+	if last := lastMultiples.Load(); last != nil && (*last)[key] != nil {
+		return (*last)[key]
+	}
+	point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&key))
+	if err != nil {
+		return nil
+	}
+	factor, _ := scalar.NewFromCanonicalBytes([]byte{16: 1, 31: 0}) // 2^128 is canonical.
+	return (*[32]byte)(curve.NewCompressedEdwardsY().SetEdwardsPoint(point.Mul(point, factor)))
+}
+
 // newKeyTable takes at most chain.MaxValidators keys. It omits those that are not on the curve.
 func newKeyTable(kernels *kernelSet, keys []chain.PublicKey) *keyTable {
-	factor, _ := scalar.NewFromCanonicalBytes([]byte{16: 1, 31: 0}) // 2^128 is canonical.
-	table := &keyTable{pointIndexes: map[[32]byte]uint16{}}
+	table, multiples := &keyTable{pointIndexes: map[[32]byte]uint16{}}, map[chain.PublicKey]*[32]byte{}
 	var encodings []*[32]byte
 	for _, key := range append([]chain.PublicKey{*negativeBasePoint}, keys...) {
-		point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&key))
-		if err != nil {
-			continue
+		if multiple := computeMultiple(key); multiple != nil {
+			table.pointIndexes[key], multiples[key] = uint16(len(encodings)), multiple
+			encodings = append(encodings, (*[32]byte)(&key), multiple)
 		}
-		multiple := curve.NewCompressedEdwardsY().SetEdwardsPoint(point.Mul(point, factor))
-		table.pointIndexes[key] = uint16(len(encodings))
-		encodings = append(encodings, (*[32]byte)(&key), (*[32]byte)(multiple))
+	}
+	if len(keys) != 0 {
+		lastMultiples.Store(&multiples)
 	}
 	d := &decompressor{kernelReference: kernelReference{kernels: kernels}}
 	if !d.decompressAll(&table.points, encodings) {
