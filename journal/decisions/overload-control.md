@@ -58,7 +58,7 @@ We first took the small blocks' interval as the fixed cost. On the small network
 | 42 µs | 20,700, now 20,600 | 3.9 s, now 1.9 s | 1.6, now 1.3 |
 | 75 µs | 12,300, now 11,600 | 14.3 s, now 2.0 s | 2.1, now 1.3 |
 
-In the first two rows `max_payload_bytes` binds, so they show the pool's limits alone. The last has the price of short blocks: 6% of the throughput.
+In the first two rows `max_payload_bytes`, then 640 KiB, binds, so they show the pool's limits alone. The last has the price of short blocks: 6% of the throughput.
 The model's burst has the p99 of one FIFO queue within 5%, which leader timeouts set.
 
 | small network, client and pool together | before | after |
@@ -96,6 +96,8 @@ Nice 10 is 2.5% of a saturated core, and keeping pace with the chain takes about
 against 72 in 3 s for catch-up. The last run took the path across eras, so it does not show that change's gain.
 
 The same priority explains the slowest validators of `catch-up-storm` on the testbed: 7 s to open the stores and 39 s to vote, where others took 0.3 s and 7 s.
+
+On fast machines, `burst-failure` then had a p99 of 5.5 s and all voting after 27 s. The 240 remaining validators ordered 13,500/s, so that p99 is the backlog.
 
 An archive could not follow 22,000/s. Its window is in bytes and halves when responses slow down, but a saturated validator responds only between long steps, and one block exceeds the smallest window.
 Six blocks may now always be in transit. With blocks of 600 KiB every 200 ms and responses within 0.7 s, the greatest lag of six seeds fell from 2.8 to 11 s, and growing, to 1.6 to 2.2 s.

@@ -69,7 +69,7 @@ func TestVerifyOutcomesRejectsEveryChangedOutcome(t *testing.T) {
 	blocks, l := generateChain(t, 2, 20)
 	for _, executed := range blocks[1:] {
 		testutil.RequireNoError(t, l.VerifyOutcomes(&executed.commit, executed.payload, executed.outcomes))
-		ordered, err := l.DecodeOrdered(executed.payload, executed.outcomes)
+		ordered, err := decodeOrdered(l, executed.payload, executed.outcomes)
 		if err != nil || len(ordered) != int(executed.commit.OutcomeCount) {
 			t.Fatalf("decoded %d transfers with error %v, expected %d", len(ordered), err, executed.commit.OutcomeCount)
 		}
@@ -101,7 +101,7 @@ func TestReadersSeeWholeBlocksDuringFlushes(t *testing.T) {
 				if expected := executed.accounts[address]; !expected.matchesState(state) {
 					t.Errorf("account is %+v, expected %+v", state, expected)
 				}
-				if _, err := l.DecodeOrdered(executed.payload, executed.outcomes); err != nil && !errors.Is(err, ErrClosed) {
+				if _, err := decodeOrdered(l, executed.payload, executed.outcomes); err != nil && !errors.Is(err, ErrClosed) {
 					t.Error(err)
 				}
 				readCount.Add(1)
@@ -134,4 +134,12 @@ func TestOpenRejectsInvalidGenesis(t *testing.T) {
 			t.Fatalf("%s: the next Open has %d accounts, expected %d", name, count, genesisCount)
 		}
 	}
+}
+
+func decodeOrdered(decoder *Ledger, encoded, outcomes []byte) ([]OrderedTransfer, error) {
+	payload, err := decoder.decodePayload(encoded, false)
+	if err != nil {
+		return nil, err
+	}
+	return payload.ListOrdered(outcomes)
 }

@@ -261,17 +261,7 @@ type OrderedTransfer struct {
 	Outcome transfer.Outcome
 }
 
-// DecodeOrdered returns the transfers of an executed block, from its stored
-// payload and outcomes, without the dropped entries. Element i is leaf i of the outcome tree.
-func (l *Ledger) DecodeOrdered(encodedPayload, outcomes []byte) ([]OrderedTransfer, error) {
-	payload, err := l.decodePayload(encodedPayload, false)
-	if err != nil {
-		return nil, err
-	}
-	return payload.ListOrdered(outcomes)
-}
-
-// ListOrdered is Ledger.DecodeOrdered for a payload that is already decoded.
+// ListOrdered returns the transfers that the payload's block has ordered, given its outcomes.
 func (p *Payload) ListOrdered(outcomes []byte) ([]OrderedTransfer, error) {
 	if err := p.checkOutcomes(outcomes); err != nil {
 		return nil, err

@@ -64,6 +64,21 @@ func TestBatchMakesUpForMissedBlocks(t *testing.T) {
 	}
 }
 
+// A sender of 1,000 transfers/s has 1,500 in flight while rounds are long.
+func TestNodeWithoutARecentShareHasHeadroomUntilBlocksAreFull(t *testing.T) {
+	network := pooltest.NewNetwork(t, 300)
+	network.Parameters.MaxPayloadBytes = 640 << 10
+	for fillPercent, expected := range map[int]bool{65: true, 95: false} {
+		limits := newCongestion(network)
+		for range 2 * historyBlocks {
+			limits.recordBlock(int(network.Parameters.MaxPayloadBytes)*fillPercent/100, 0, new(blockClock))
+		}
+		if limits.updateLimits(nil); (limits.capacity >= 1500) != expected {
+			t.Errorf("blocks are %d%% full and the capacity is %d", fillPercent, limits.capacity)
+		}
+	}
+}
+
 // BenchmarkOverload reports the delay of the accepted part of 60,000 transfers/s, in virtual time.
 func BenchmarkOverload(b *testing.B) {
 	for _, transferTime := range []time.Duration{20 * time.Microsecond, 42 * time.Microsecond, 75 * time.Microsecond} {
