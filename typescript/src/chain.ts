@@ -29,6 +29,8 @@ export class ChainReader {
   #recent?: { commit: ProvedCommit; readAtMs: number; isExpired?: boolean };
   /** The time up to which the latest epoch is known to be current. */
   #confirmedAtMs: number;
+  /** The epochs that were known within the trust period. Later ones may come from one node alone. */
+  #trustedEpochCount = 1;
   #confirmation?: Promise<void>;
 
   constructor(readonly network: Network, readonly nodeSet: NodeSet) {
@@ -39,6 +41,7 @@ export class ChainReader {
   async verifyChain(source: ApiNode, chain: CommitChain | undefined, thresholdPercent: number, signal?: AbortSignal): Promise<ProvedCommit> {
     requireCondition(chain, "the response has no commit chain");
     if (Date.now() - this.#confirmedAtMs > this.network.trustPeriodMs) await (this.#confirmation ??= this.#confirmLatestEpoch());
+    this.#trustedEpochCount = this.network.epochs.length;
     const commits = await verifyCommitChain(this.network, chain, thresholdPercent).catch(async (error: unknown) => {
       // A node raises the threshold of a transition during the epoch's first era.
       const weakIndex = this.network.epochs.findIndex((epoch) => epoch.thresholdLimit < thresholdPercent);
@@ -61,7 +64,7 @@ export class ChainReader {
 
   /** Retired validators could continue their epoch on a branch. One honest, current node disproves it, and all verification then ends. */
   async #confirmLatestEpoch(): Promise<void> {
-    const firstEpoch = this.network.epochs.length;
+    const firstEpoch = this.#trustedEpochCount;
     let fork: ForkError | undefined;
     await this.nodeSet.queryNodes((node, signal) => this.#fetchTransitions(node, firstEpoch, signal).catch((error: unknown) => {
       if (error instanceof ForkError) fork = error;

@@ -225,6 +225,8 @@ test("payments, receipts and statements are verified across changes of the valid
   }
   const since = new Date((results[0] as FinalResult).timeMs).toISOString();
   await devnet.runCommand("statement", formatAddress(network, payer.publicKey), "--node", archiveUrl, "--since", since, "--out", "fees.json");
-  const statement = await verifyProofFile(parseGenesis(genesis), readFileSync(join(devnet.directory, "fees.json"), "utf8"));
+  const pinned = parseGenesis(genesis);
+  const statement = await verifyProofFile(pinned, readFileSync(join(devnet.directory, "fees.json"), "utf8"));
+  assert.equal(pinned.epochs.length, 1, "a file has added its transitions to the caller's network");
   assert.deepEqual(statement.status === "balance" && statement.entries.map((entry) => entry.balanceChange), [-1001, -1007, -1007]);
 });

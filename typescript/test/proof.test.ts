@@ -2,8 +2,10 @@ import assert from "node:assert/strict";
 import { dirname, join } from "node:path/posix";
 import { test } from "node:test";
 
+import { ChainReader } from "../src/chain.js";
 import { bytesToHex, parseHex, parseJson, VerificationError } from "../src/encoding.js";
 import { type Network, parseGenesis } from "../src/network.js";
+import type { ApiNode, NodeSet } from "../src/nodes.js";
 import { verifyProofFile } from "../src/proof/file.js";
 import { OUTCOMES } from "../src/proof/outcome.js";
 import { readVector } from "./vectors.js";
@@ -86,4 +88,15 @@ test("a certificate with a signature that is valid only under ZIP-215 is accepte
   await assert.rejects(verifyProofFile(loadNetwork("certificate"), contents), /signature of validator 9 is invalid/);
   const network = changeValidators(loadNetwork("certificate"), (validators) => validators.with(9, { ...validators[9]!, key: parseHex("key", `ec${"ff".repeat(30)}7f`) }));
   assert.equal((await verifyProofFile(network, contents)).thresholdPercent, 48);
+});
+
+test("an expired client asks its nodes again for the epochs that it got without trust", async () => {
+  const network = loadNetwork("certificate");
+  network.epochs.push(network.epochs[0]);
+  const requests: unknown[] = [];
+  const listTransitions = (request: unknown) => Promise.reject(new Error(`request ${requests.push(request)} fails`));
+  const node = { service: { listTransitions } } as unknown as ApiNode;
+  const reader = new ChainReader(network, { queryNodes: (call: (target: ApiNode) => Promise<void>) => call(node) } as unknown as NodeSet);
+  await assert.rejects(reader.verifyChain(node, { commits: [], certificate: new Uint8Array(), summitProof: new Uint8Array() }, 33), /request 1 fails/);
+  assert.deepEqual(requests, [{ firstEpoch: 1 }]);
 });

@@ -26,7 +26,9 @@ function parseCommitChain({ commits, certificate = "", summit_proof = "" }: Part
  * Checks a proof file offline, and throws a VerificationError unless it is valid at thresholdPercent, which is 33 by default.
  * Before you accept a result as a payment, require the outcome "applied", the expected recipient and amount, and an id that you have not counted.
  */
-export async function verifyProofFile(network: Network, contents: string, thresholdPercent?: number): Promise<FinalResult | ExpiredResult | Statement> {
+export async function verifyProofFile(trusted: Network, contents: string, thresholdPercent?: number): Promise<FinalResult | ExpiredResult | Statement> {
+  // Retired keys may have signed the file's transitions, so those must not reach a client or the check of another file.
+  const network: Network = { ...trusted, epochs: [...trusted.epochs] };
   const threshold = parseThreshold(thresholdPercent);
   requireCondition(contents.length <= MAX_FILE_BYTES, `the proof file exceeds ${MAX_FILE_BYTES} bytes`);
   const file = parseObject("the proof file", parseJson("the proof file", contents), [...FINAL_FIELDS, ...EXPIRY_FIELDS, ...BALANCE_FIELDS]);
