@@ -48,3 +48,19 @@ Two runs on VMs of one core and 4 GiB, before the changes above to snapshots and
 So a forwarded batch now carries the account indexes that its sender found. The receiver compares each with the stored address and searches the index only on a mismatch, so a false hint costs one read.
 A restore at 10 million accounts after 690,000 transfers fetches 5 MB, and takes 0.4 CPU s for server and client together (`BenchmarkRestore`). It does not explain a storm of 157 s.
 The accounts file of the genesis, 40 bytes per account, is evicted from the page cache once it is read.
+
+## Results on real machines
+
+One run each, with hints, the leaf cache and sampled requests. Both targets are missed.
+
+| scenario | p50, p99 ms | with 1 million accounts | ratio of the p99 | target |
+| --- | --- | --- | --- | --- |
+| `national-state`, 100 s | 127, 467; before 4,580, 9,666 | 100, 190 | 2.5 | 1.5 |
+| `large-state`, 70 s | 293, 1,094 | 190, 451, on other machines | 2.4 | 1.25 |
+
+In `national-state` a validator reads 33 MiB/s, and `madvise` takes 41% of its CPU time. The p99 of a second is mostly 115 to 250 ms between snapshots, and 220 to 820 during their
+flushes, which read the changed leaves again. The kernel has evicted those, because it ignores the use of pages mapped with `MADV_RANDOM`. Without that advice a fault
+reads up to 8 MiB, so I kept it. Hashing a leaf soon after its change would avoid the second read; it is not built. The peak memory was 272 MiB.
+
+In `large-state` the page cache was full at 3.02 GB, and five states take 3.07. The first 20 s read back addresses and records. I inferred that the index displaced them, since it
+is written last. Only nodes with clients search it, so a large index now leaves the page cache after the genesis and is not preloaded. The run above precedes that change.
