@@ -143,12 +143,16 @@ func (r *Replica) screenEpoch(peer transport.PeerID, encoded []byte) bool {
 	if kind >= transport.FirstCatchUpResponseKind && kind < transport.FirstOptionalKind {
 		return false
 	}
-	// One of the two notices may have been lost.
-	if r.now >= sender.queryAt {
+	r.queryEpoch(peer)
+	return true
+}
+
+// queryEpoch exchanges notices with the validator peer, whose messages suggest that an earlier one was lost.
+func (r *Replica) queryEpoch(peer transport.PeerID) {
+	if sender := &r.exchange.validators[peer]; r.now >= sender.queryAt {
 		sender.queryAt = r.now + epochQueryInterval
 		r.sendEpochNotice(peer, noticeQueriesEpoch)
 	}
-	return true
 }
 
 // releaseHeldMessages follows a change of the epoch.

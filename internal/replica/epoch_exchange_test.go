@@ -14,6 +14,15 @@ func (f startupFixture) deliverEpochMessage(t testing.TB, peer transport.PeerID,
 	testutil.RequireNoError(t, f.HandleMessage(f.now, peer, encoded))
 }
 
+func TestCommitOfALaterEpochCausesAQueryAndNoPenalty(t *testing.T) {
+	f := newSigningFixture(t)
+	f.penalizePeer(1, chain.ErrLaterEpoch)
+	sent, expected := f.config.Transport.(*testHost).sent[kindEpochNotice], encodeEpochNotice(0, noticeQueriesEpoch)
+	if string(sent) != string(expected) || f.counters.Penalties != 0 {
+		t.Errorf("the last notice is %x, with %d penalties, expected %x and 0", sent, f.counters.Penalties, expected)
+	}
+}
+
 func TestPeerThatClaimsALaterEpochIsAskedForItAndHoldsFewMessages(t *testing.T) {
 	f := newSigningFixture(t)
 	f.deliverEpochMessage(t, 1, encodeEpochNotice(7, noticeOnly))

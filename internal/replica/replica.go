@@ -425,6 +425,10 @@ func (r *Replica) hasReached(deadline time.Duration) bool {
 }
 
 func (r *Replica) penalizePeer(peer transport.PeerID, cause error) {
+	if errors.Is(cause, chain.ErrLaterEpoch) && int(peer) < len(r.exchange.validators) {
+		r.queryEpoch(peer)
+		return
+	}
 	r.counters.Penalties++
 	r.rules.recordFault(peer, cause)
 	r.config.Transport.Penalize(peer, cause)

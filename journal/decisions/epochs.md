@@ -32,12 +32,16 @@ without a gap of more than 0.5 s.
 - After a failed log rewrite, the core and the set belonged to different epochs.
 - Datagram shards overtook the epoch notice.
 - Idle rounds delayed a change by 4 s.
+- A lost epoch notice left an observer behind for good, and made a validator penalize an honest peer.
 
 ## Measurements
 
 - Simulator, 16 validators, 7 changes: the longest gap is 219 ms, against 126 ms without changes.
 - `scenarios/membership.yaml`, 30 validators on 4 shared cores, 300 transfers/s, 180 s, one run: 7 epochs, no
   violation, 54,000 of 54,000 final, p50 74 ms, p99 134 ms, longest gap 199 ms.
+- The same scenario at 300 validators, 150 s, one run: 8 epochs, no violation, p50 166 ms, p99 1,159 ms, longest gap
+  1,315 ms. A change added about 0.9 s, above the limit. Each node rebuilt the verifier's table of all keys, which takes
+  22 ms of a shared core, and checked its evidence again. The table now reuses the unchanged keys and takes 2 ms.
 - A joiner on real processes votes about 0.9 s after its activation.
 
 ## Limits
