@@ -67,6 +67,9 @@ The model's burst has the p99 of one FIFO queue within 5%, which leader timeouts
 | 36,000/s, refusals abandoned: accepted p50, p99 | 3.6 s, 8.3 s | 2.2 s, 4.3 s |
 | the same: ordered per second, longest gap | 7,100, 6.0 s | 7,300, 1.8 s |
 
+Three alternating runs of the final build, with all other changes of this version, and of b1450fe8, at 28,000/s: accepted p99 3.4 and 3.5 s against 11 to 17 s, and gaps of 0.8 s against 2.9 to 6.5 s,
+both at about 6,200/s. In the third run of the final build the generator fell 4 s behind, so its latency is invalid.
+
 On the testbed's slow machines, `overload` then had 11,800/s with an accepted p50 of 2.2 s and a p99 of 4.4 s, against 9.2 s before. We inferred that the batches of slow nodes miss the leaders,
 and gave the model one such node in five, which misses two leaders in three:
 
@@ -103,3 +106,13 @@ An archive could not follow 22,000/s. Its window is in bytes and halves when res
 Six blocks may now always be in transit. With blocks of 600 KiB every 200 ms and responses within 0.7 s, the greatest lag of six seeds fell from 2.8 to 11 s, and growing, to 1.6 to 2.2 s.
 
 We guessed that a starting node's time slice of 20 ms delays its neighbours. Beside four periodic tasks on one core, a busy process at nice 10 added 1 to 3 ms to their mean response time. `SCHED_BATCH` with a slice of 0.5 ms added 5 to 8 ms.
+
+## What is missed
+
+One shortened run each on fast machines:
+
+| scenario | result | target | next step |
+| --- | --- | --- | --- |
+| `overload` | 19,400/s; accepted p99 3.5 s; seconds of 11,000 to 28,000 | 22,000/s; 3 s; half of the peak | A second holds two to four blocks, so only shorter ones smooth it. The first 5 s have a p99 of 4 s, from what the headroom admitted. |
+| `burst-failure` | p99 5.5 s | 2.5 s | The leader builds 80 ms after its quorum, and early era ends take 8% of the time. |
+| `catch-up-storm` | voting after 17 s; live p99 1.9 times | 30 s; 1.25 times | The median triples for 5 s while most returning validators download at full speed. On slow machines at nice 10 the ratio was 1.55, so the reserve may have raised it. Pacing the download over the 30 s is not built. |
