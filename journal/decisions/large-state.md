@@ -36,6 +36,9 @@ and five validators on a core preempt each other all the time. The requests coun
 Now one read in 256 asks `mincore`. After a miss, a block's addresses and records are all requested when its payload is decoded, so the records
 arrive during the vote. A table of the last 32,768 requested pages spares busy accounts the system call.
 
+That table assumes a page cache far above its 128 MiB. `BenchmarkLedger` with `cache=bounded` at 10 million accounts evicts everything after 200 MB, and there a transfer now takes
+38 to 48 µs instead of 24 to 27 (three alternating runs). A table of 2,048 pages gives 22 to 26. I kept the size that ran on the real machines, whose cache holds 3 GB.
+
 ## The cause on real machines
 
 Two runs on VMs of one core and 4 GiB, before the changes above to snapshots and reads:
