@@ -19,7 +19,7 @@ func TestKnownIssueDominantValidatorThrottlesADistantPeerInShortEras(t *testing.
 	testutil.ExpectFailure(t, "a validator that is a quorum alone exhausts the work budget of an honest peer", func() (err error) {
 		RunSeeds(0, 4, 1, generate, func(result *Result) bool {
 			if result.Violation != nil {
-				err = fmt.Errorf("seed %d: %v", result.Scenario.Seed, result.Violation)
+				err = fmt.Errorf("seed %d: %w", result.Scenario.Seed, result.Violation)
 			}
 			return err == nil
 		})
