@@ -45,7 +45,9 @@ func newStatementCommand() *cobra.Command {
 				return err
 			}
 			statement, proofErr := connected.ProveStatement(ctx, address, since, until)
-			if errors.Is(proofErr, client.ErrFutureTime) {
+			if errors.Is(proofErr, client.ErrFutureTime) && until.IsZero() {
+				return fmt.Errorf("the period has not begun; give an earlier --since: %w", proofErr)
+			} else if errors.Is(proofErr, client.ErrFutureTime) {
 				return fmt.Errorf("the period has not ended; omit --until for a statement up to now: %w", proofErr)
 			} else if statement == nil {
 				return proofErr

@@ -39,6 +39,7 @@ func TestStatementAddsUpAndVerifiesOffline(t *testing.T) {
 		t.Errorf("the CSV is %q with error %v", output, err)
 	}
 	f.expectError("omit --until", "statement", f.payee, "--node", f.url, "--until", "2999-01-01")
+	f.expectError("an earlier --since", "statement", f.payee, "--node", f.url, "--since", "2999-01-01")
 	f.expectError("is after --until", "statement", f.payee, "--node", f.url, "--since", times[1], "--until", times[0])
 }
 
