@@ -3,18 +3,22 @@ package mesh
 import (
 	"context"
 	"errors"
-	"net"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/bulrush-network/bulrush/internal/peer/rawsocket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// unusableDatagramPause follows a datagram that is forged, repeated or beyond the peer's budget. It bounds the
-// cost of a flood, since the kernel drops what exceeds the socket's buffer meanwhile.
-const unusableDatagramPause = 100 * time.Millisecond
+// These limit the reads of datagrams that are forged, repeated, overtaken or beyond the peer's budget.
+// That bounds the cost of a flood, since the kernel drops what exceeds the socket's buffer meanwhile.
+const (
+	unusableDatagramRate  = 10
+	unusableDatagramBurst = 16
+)
 
 var datagramBufferPool = sync.Pool{New: func() any { return new([maxDatagramSize]byte) }}
 
@@ -78,6 +82,7 @@ func (m *Mesh) readDatagrams(link *connection, socket *datagramSocket) error {
 	var content *datagramContent
 	var size int
 	var openErr error
+	unusableLimiter := rate.NewLimiter(unusableDatagramRate, unusableDatagramBurst)
 	// A waiting reader holds no buffer.
 	readDatagram := func(descriptor uintptr) bool {
 		buffer := datagramBufferPool.Get().(*[maxDatagramSize]byte)
@@ -95,10 +100,8 @@ func (m *Mesh) readDatagrams(link *connection, socket *datagramSocket) error {
 			return err
 		}
 		if content == nil || !m.deliverDatagram(link, socket, content, size) {
-			select {
-			case <-time.After(unusableDatagramPause):
-			case <-link.ctx.Done():
-				return net.ErrClosed
+			if err := unusableLimiter.Wait(link.ctx); err != nil {
+				return err
 			}
 		}
 	}
