@@ -73,8 +73,9 @@ func (s *submitter) handleRefusal(responded *attempt, failed failure) {
 	case ReasonInvalidSignature, ReasonInvalidTransfer, ReasonInvalidRecipient, ReasonFeeTooLow:
 		if reason := s.findDefect(current); reason != "" {
 			status := StatusRefused
-			// An invalid recipient may have an account from the genesis, so another node may have taken the transfer.
-			if reason == ReasonInvalidRecipient && (current.mayBeAccepted || len(current.attempts) > max(s.fanOut, 1)) {
+			// An invalid recipient may have an account from the genesis, and governance may have raised the fee,
+			// so another node may have accepted the transfer.
+			if reason != ReasonInvalidSignature && (current.mayBeAccepted || len(current.attempts) > max(s.fanOut, 1)) {
 				status = StatusUnknown
 			}
 			s.finishSubmission(current, buildResult(status, reason, target))

@@ -225,6 +225,18 @@ func TestInvalidRecipientIsCheckedByTheClient(t *testing.T) {
 	})
 }
 
+func TestLowFeeAfterPossibleAcceptanceIsUnknown(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChain(t, 1)
+		timedOut := respondToAll(api.Result{Status: api.StatusUnknown, Reason: api.ReasonTimeout})
+		client, _ := startClient(t, ledger, Config{}, playBehaviors(ledger, timedOut, refuseAll(ReasonFeeTooLow)))
+		signed := signTransfer(ledger, 0, 1, 5000)
+		signed.MaxFee = 0
+		signed.Sign(ledger.Network.ChainID, getAccountKey(0))
+		expectResult(t, client.Submit(t.Context(), signed, SubmitOptions{}), StatusUnknown, ReasonFeeTooLow)
+	})
+}
+
 // playBehaviors returns a node that gives each submitted transfer the next of behaviors, and repeats the last.
 func playBehaviors(ledger *rpctest.Chain, behaviors ...submitFunction) *faultyBackend {
 	backend := &faultyBackend{Chain: ledger}
