@@ -224,6 +224,9 @@ func (r *run) findObstacle() string {
 		r.heal.targetHeight = r.finalHeight
 	}
 	votesInLastEra := func(home *node) bool {
+		if !home.isRunning() || home.state != replica.StateVoting {
+			return false
+		}
 		// The only validator of a set that is not banned sends no units.
 		unbannedWeight := r.latest.Validators.TotalWeight
 		for index, weight := range r.latest.Validators.Weights {
@@ -232,7 +235,7 @@ func (r *run) findObstacle() string {
 			}
 		}
 		isAlone := home.getWeight() == unbannedWeight && len(r.scenario.Changes) != 0
-		return home.isRunning() && home.state == replica.StateVoting && (home.lastPublished.era >= lastEra || isAlone)
+		return home.lastPublished.era >= lastEra || isAlone
 	}
 	var equivocators []chain.ValidatorIndex
 	var survivors []*node
