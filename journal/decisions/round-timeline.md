@@ -25,7 +25,7 @@ Rows are comparable only within one set of machines.
 | third | and the [hedge for slow leaders](latency-tail.md) | 178, 426 | 49 | 513, 1,333 |
 
 The two bursts on the second set started while the previous run was ending, which made their records invalid. Their latencies in the burst's window are complete.
-[performance.md](../../docs/performance.md) has the alternating runs on a fourth, slower set.
+On a fourth, slower set, three alternating runs gave a p99 of 927, 658 and 731 ms against 848, 984 and 1,293 for 2bb55a1, and in the burst 29, 42 and 36 s against 25, 30 and 22.
 
 ## The timeline of a round
 
@@ -52,7 +52,9 @@ On the fourth set it is about 75 µs, a limit of 13,000/s, so the burst builds a
 - We expected the larger transfers and the state root to be hidden by idle time. Near the limit, the round grows with the inverse of the spare capacity, so about a fifth more work per transfer raised the p99 from 1.7 to 4.0 s.
 - We expected leases to cost nothing in steady state. Each restart ends an era early, and each era change delays the transfers in flight.
 
-## Not built
+## Not built then
+
+[Payload parts](payload-parts.md) and the [code's redundancy](datagrams.md) have been measured since.
 
 | option | expected gain |
 | --- | --- |

@@ -27,3 +27,16 @@ transfer expires. Instead the nonce of submission i is a constant plus i, so R c
 | **Verify and execute run beside the core; the log and the store share a disk stage that pauses it** | Chosen (9b79f217). |
 
 With one processor each job runs inline, in the same order as before ([why](core-effects.md)).
+
+## `peak`
+
+Four validators with four cores each. The first three rows are from an AMD EPYC of 32 cores without IFMA, and the last from a Xeon with it. The stages' gain was not measured by itself.
+
+| build | highest rate |
+| --- | --- |
+| before | 100,000/s |
+| with the stages and a faster build of the payload | 150,000/s, at a p99 of 1.5 to 3 s |
+| and [parts](payload-parts.md) that the coming leader streams | 165,000/s; at 150,000/s the p99 is 0.33 to 0.41 s |
+| with four disseminators, one run | 200,000/s as offered, at a p99 of 0.72 s |
+
+At 125,000/s the leader's preparation and build took 5.8 of 8 µs per transfer. The limit is now the archive, which follows about 100,000/s. We have not profiled it, nor run validators with 1, 2 or 8 cores.
