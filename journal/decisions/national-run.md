@@ -22,3 +22,18 @@ The last column runs the same code in all rows, so it shows the noise. Peak memo
 
 The checker called all three runs invalid. The five validators on links of 20 Mbit/s cannot receive a burst of 47 Mbit/s. They were still catching up when the drain, shortened to 20 s, ended, and one to four of them left no record.
 It found no violation that concerned another node.
+
+## The shipped design
+
+Do the receipts, the automatic choice of streaming and the new block limits keep that result? One run of 120 s with the full drain, at 0221b15c, says no.
+These machines were slower: the p50 at 10,000/s was 225 ms instead of 180.
+
+| window | ordered | blocks a second | cores per validator |
+| --- | ---: | ---: | ---: |
+| before, p99 489 ms | 10,000/s | 14.6 | 0.17 |
+| burst of 40 s | 33,100/s | 4.5 | 0.35 |
+| the next 20 s | 25,100/s | 4.3 | 0.27 |
+| the last 20 s | 15,000/s | 4.3 | 0.39 |
+
+Validators did stream, in about 870 of 2,061 blocks. But throughput fell while the backlog lasted, and 571,000 of 3.4 million transfers had no result after the drain.
+The checker found no fork and no lost final transfer. The cause is unknown, because we kept only the summary. The candidates are the receipts, the client's backlog once it is older than the transfers' expiry, and the machines.
