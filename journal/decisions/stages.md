@@ -30,13 +30,19 @@ With one processor each job runs inline, in the same order as before ([why](core
 
 ## `peak`
 
-Four validators with four cores each. The first three rows are from an AMD EPYC of 32 cores without IFMA, and the last from a Xeon with it. The stages' gain was not measured by itself.
+Four validators with four cores each on an AMD EPYC of 32 cores without IFMA, with 200,000/s offered for a few seconds. Each row adds to those above it, and has up to three runs.
 
-| build | highest rate |
+| build | final transfers a second, thousands |
 | --- | --- |
-| before | 100,000/s |
-| with the stages and a faster build of the payload | 150,000/s, at a p99 of 1.5 to 3 s |
-| and [parts](payload-parts.md) that the coming leader streams | 165,000/s; at 150,000/s the p99 is 0.33 to 0.41 s |
-| with four disseminators, one run | 200,000/s as offered, at a p99 of 0.72 s |
+| before | 84, 103; the third run timed out |
+| the stages | 122 to 128 |
+| a faster build of the payload, which had taken 5.8 of the leader's 8 µs per transfer | 116 to 149 |
+| packed entries for readers, with `api.cpu_percent=100` | 122 to 152 |
+| a corrected charge for API calls, and blocks of 2 MiB | 123, 165, 168 |
+| [streamed parts](payload-parts.md) | 178, 179, 194 |
 
-At 125,000/s the leader's preparation and build took 5.8 of 8 µs per transfer. The limit is now the archive, which follows about 100,000/s. We have not profiled it, nor run validators with 1, 2 or 8 cores.
+The verify stage's queue was then the limit, with 2.4 of 4 cores in use. Letting the leader speculate while it builds was tried and dropped.
+Five validators on one core at 4,000/s used 0.149 to 0.169 cores each before the stages, and 0.133 to 0.164 after. Their p99 was 205 to 303 ms before, and 222 to 526 after.
+
+On a Xeon with IFMA, one full run carried 200,000/s, but the archive followed only about half of that. We have not profiled it, nor run validators with 1, 2 or 8 cores.
+A joined payload is checked whole if one of its parts is unchecked; checking only that part is the next thing to try.
