@@ -37,3 +37,8 @@ These machines were slower: the p50 at 10,000/s was 225 ms instead of 180.
 
 Validators did stream, in about 870 of 2,061 blocks. But throughput fell while the backlog lasted, and 571,000 of 3.4 million transfers had no result after the drain.
 The checker found no fork and no lost final transfer. The cause is unknown, because we kept only the summary. The candidates are the receipts, the client's backlog once it is older than the transfers' expiry, and the machines.
+
+## Question for a second run
+
+Which step limits the shipped design in that burst: the validators, the leader or the clients? One machine cannot give 300 validators a core each, so the same
+287 machines run it again, with metrics every six seconds and profiles of validators and clients. Two sets of 56 of them then profile `burst` and `large-state`, kernel and tunnels included.
