@@ -90,3 +90,39 @@ Such a node reports `catching_up`, but its pool still accepts transfers.
 `examples/node/proof.js` was written from docs/api.md without reading the Go proof code. It accepted the three vectors and both live proof kinds at its first run, and rejects 5,844 mutations of the vectors.
 The page lacked the JSON types of the fields, the location of the parameters in the genesis, and the checks that remain after a proof is valid.
 Mutations break signatures, so they do not exercise the rules that only a correctly signed but invalid proof would reach, apart from the quorum.
+
+## Settings of the API in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+All API work, encoding included, shares the budget `api.cpu_percent`. It counts elapsed time, so clients get less while consensus needs the processor. With the default,
+block and history readers get 4% to 15% of a validator's processors, by the chain's rate, and payments have at least 15%. api.md lists the classes and the limits on memory.
+Received data that leads to no served call, such as HTTP/2 control frames and refused or canceled requests, has a further fifth of that budget, at most 0.4 processors. Beyond it the node delays its reads, least for the address that has used least.
+Unused `api.cpu_percent` then pays for the start of each connection and for each call within the rate limit, and the payments' share pays for their bodies.
+
+| listener | connections | new connections a second | closed when idle for | when it is full |
+| --- | --- | --- | --- | --- |
+| API | `api.max_connections` | 4,096; 100 TLS handshakes per processor, first for the address with the fewest | 2 min | evicts from an address with over an eighth, or else the longest idle |
+| metrics | 64 | 4,096 | 10 s before the first request, then 100 s | the same |
+| peers | 256 unauthenticated, and one more per validator | see below | | evicts the oldest unauthenticated one |
+
+| Limit | Value |
+| --- | --- |
+| one request message | 3 MiB, within 10 s |
+| each 64 KiB of a response | 10 s |
+| calls and stream messages | 5,000 a second per client address and class |
+| open connections, open calls | 512, 1,024 |
+| refused or evicted calls with unread responses | 1,024, and then the connection is closed |
+| open requests, and unread responses, above 16 KiB each | 16 MiB, 24 MiB |
+| transfers without a result | 32,768 per stream. Further ones get `unknown` with `overloaded`. |
+| resends of a transfer that another call waits for | The same, once 28,672 transfers of all calls have no result and an address has used half of what others leave of 4,096 more (at least 16). |
+
+| Class | Calls | Share |
+| --- | --- | --- |
+| `payment` | submissions | what the others leave: 30 to 100% |
+| `status` | `GetStatus`, health checks | up to 10% |
+| `query` | `Get` methods, `FindAccounts`, `LookupTransfer`, `ListPeers`, `RequestFunds`, the status page | up to 30% |
+| `bulk` | everything else | up to 30%; on a validator whose blocks carry transfers, 10 µs per transfer and at least 7.5% |
+
+At a limit, the node evicts first from an address that holds over an eighth, then idle connections, then from the lowest class that holds over an eighth.
+Calls that have not started go first, and addresses with up to 2 connections or 4 calls last. An evicted call gets `resource_exhausted`, or a reset if its response is blocked.

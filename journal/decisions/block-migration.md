@@ -30,3 +30,20 @@ The blocks up to that ledger are no gap meanwhile. Otherwise the node would fetc
 
 **What remains.** A real block without a certificate before a gap cannot be told from a forged one, so it waits for its successor. 2bb55a1 served some of those; this release does not.
 A home that 2a448cc has ever run on is read three times and rewritten once, including the segments that later releases wrote.
+
+## Settings of the migration in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+Version 2 concerns homes that c0ae835 or 2a448cc has ever run on. Their segments have no markers, and the repair of 2a448cc could take a forged block out of a payload.
+
+| files | become |
+| --- | --- |
+| Segments of a home on which only c0ae835 has run, and an active segment with a certified block. No repair has written those. | Segments with markers, up to their first damage |
+| All other segments | Unproven files. That start reads them, and stores again every block that a certificate or the hash chain proves. |
+| Indexes, unless only c0ae835 has run | Rebuilt |
+
+A block without a proof stays in its file. The node requests its successor, and serves the block once that or an import proves it.
+If the ledger ends at such a block, `data/blocks/unproven-state` records that. Until its certificate or successor arrives, the node reports only proven heights, a restore fetches whole chunks, and `export` refuses.
+
+The migration needs free space for one segment. On a full disk it prunes to `storage.disk_cap` first.

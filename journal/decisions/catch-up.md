@@ -124,3 +124,87 @@ The seed's own schedule passes, but only after 39 eras: answers to 298 attackers
 
 The first version of the third change let a hostile peer keep a client on a snapshot that all others had pruned, by sending each chunk just before the timeout: in
 `TestTrickledObsoleteSnapshotIsAbandoned`, 8 of 8 clients restored it to the end. The preference now ends when a snapshot over three intervals later is certified.
+
+## Settings of catch-up in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+1. It polls a validator for a certificate and the chain of commits from its own last one, about 1,024 at a time.
+2. It requests those blocks in ranges of about 128 KiB from many validators, buffers up to 12 MiB, and executes them in order.
+   It checks no transfer signatures, because the certificate covers the result. Nor does a validator that lags within an era, once it holds one.
+3. It restores the latest certified snapshot instead if that is more than 3 snapshot intervals ahead, or after 6 failed requests for its next block.
+   Each completed restore doubles that distance until the node has caught up. An archive does so only after 64 failed requests.
+   Before that, a node that holds later blocks fetches the missing ones downward from them, since each peer may lack another block.
+4. At the end of the chain it subscribes to one validator, which pushes each new certificate with its blocks. It still polls the others
+   every 0.4 s, and moves the subscription to one that proves a block first. If the pushes fill its link, it only polls for 30 s.
+
+| a peer | result |
+| --- | --- |
+| sends data that the certificate does not prove, or that the request does not select | It is disconnected with backoff. |
+| claims a height that it cannot prove | Nothing: only certificates set the target. |
+| lacks the data, or refuses | The request goes to another peer at once. The response may name a later snapshot. |
+| is silent or slow | The request goes to another peer after three times the median response time. A late response still counts. |
+
+A restore is abandoned after 24 failed requests in a row, and only once the last peer that served data has failed too, or has been silent for 30 s.
+That peer gets no preference once a snapshot over three intervals later is certified.
+
+### Flow control
+
+A credit window of 256 KiB to 4 MiB limits the requested and pushed bytes in transit. It doubles while the median response time stays within 1.5 times its
+lowest value plus 10 ms, and halves otherwise. The download therefore takes what the link, the peers and the node's processor can spare, with short queues.
+The window does not grow while polls take over 1.5 round trips plus 250 ms. The timeout of a block request is at least three times the response time of a full window, or 3 s if that is less. While the window is full at 256 KiB, the latest response time counts too.
+After a failed probe, a validator polls at a fixed interval, however long the responses wait in the link's queue. If it is 2 s behind, it sends the request for its next block to a second peer, if that is 1 s old and a later poll has overtaken it.
+Pushes that are in transit when a subscription ends are still verified and used.
+A starting node also runs at a lower priority.
+
+A server sends catch-up data after all consensus responses, with fair shares between peers. While validators wait, observers together get at most half.
+A quarter of its 512 KiB of unsent responses is a reserve that observers, slower readers and, after 0.4 s, higher priorities cannot take from a validator. A reader is prompt if it acknowledges within 0.1 s, distant within two more round trips, and otherwise slow. Its rate is at most 512 MiB/s divided by the number of validators,
+between 0.5 and 64 MiB/s. Blocks that are over 128 behind its latest come last, at 176 MiB/s divided likewise, which spreads the work of validators that return together.
+A response is charged its size, 8 KiB, and 256 bytes for each commit and for each block whose index entry is rebuilt. A block that is read only for its commit costs an eighth of its size.
+
+### Returning to live rounds
+
+A node's *lag* is the time from a poll until it has executed the height that the response proves. The limits below are in addition to a typical response time.
+
+| step | live broadcasts | ends when |
+| --- | --- | --- |
+| Execute certified blocks | paused by its peers | the lag is under 1.5 s, or no peer serves a block after the checkpoint |
+| Probe the link, unless the download was fast | paused | padding from 16 peers arrives at twice the rate of the broadcasts |
+| Fetch the era's units, with payloads from the subscription | paused | it holds the units or, from a round trip of 150 ms on, lacks at most 48 rounds. If the era ends first, it joins the next at its start. |
+| Vote, and keep measuring the lag | resumed | the broadcasts have sufficed for 3 s, and the lag is under 1 s |
+
+Over a round trip above 250 ms the subscription continues in the last step. If the lag reaches 4 s, the validator pauses the broadcasts and starts again.
+A lag that follows 3 s without any message is an outage, and no failure. After two failures in a row, or three failed probes, it follows certified blocks in the state `observing`, and serves clients meanwhile.
+It probes again after at most 2 minutes, and then every 30 s or sooner. After six failed probes, 1.5 times the rate of the broadcasts suffices; each time that it then cannot keep up, that count doubles. Once a probe passes, it joins at the start of an era, as does any validator whose round trip exceeds 750 ms. It joins within seconds if the chain stops.
+
+Certificates gain late signers after they were pushed. So an observer requests a heavier one every 0.5 s, from its peers in turn, unless its latest has 66%.
+A validator that has lost data does so every 0.1 s, for up to 1 s at the end of `catching_up`, to regain the thresholds that it had reported.
+A validator does so for up to 20 s after each catch-up, and every 5 s while it only follows the chain.
+
+A node that follows certified blocks takes the evidence in those of the current era, and requests that for every earlier ban.
+
+An observer is current once it holds a certificate at or above the heights that over two-thirds of its connected weight claim, without peers that have not responded for 2 s. It has only four peers, so their heights
+must also have risen, unless more than a third of the total weight agrees. Until then it replaces a peer whose height has stayed the same for about 1 s, or that has lacked its start-up quorum for as long while the chain grows. With upstreams, one that is in service suffices. It stops being current at a lag of 4 s.
+A validator states in response to a poll whether it is in service. Polls and forwarded transfers prefer those that are.
+An observer replaces its oldest connection every minute, or every 10 s while it is not ready.
+A restarted validator claims at least the height below which it reports nothing itself. An observer is never current below the height in its own log.
+
+### A snapshot that outlasts its retention
+
+Peers keep a snapshot for two or three intervals and extend that for nobody. A chunk of a superseded snapshot comes with the peer's latest certificate,
+and the client then *rolls forward*:
+
+1. It fetches the later manifest and the new addresses.
+2. It fetches the blocks between the two snapshots with their outcomes, downward and one request at a time. The later manifest's commit proves them.
+3. It adds each transfer's effect to the chunks that it holds, in place, and checks those against the later manifest. It also collects the ids for the replay set.
+4. It continues with the missing chunks.
+
+Only short differences are fetched twice, at the first change of snapshot, and neither side needs more disk. A restore finishes on any link that fetches one interval's blocks before peers prune them.
+With the least retention that takes twice the chain's data rate: about 0.5 MB/s at 3,000 transfers/s.
+
+- An observer that starts while no block becomes final is current only after it has tried over a third of the weight, about four validators a second.
+- A validator that is a quorum alone proposes empty blocks for up to 3 s at a time while every validator's connection has a backlog of over 64 KiB. It does not wait for a slow peer while another keeps up.
+
+- A real block of 2a448cc that has no certificate before a gap looks like a forged one. If no node has its successor, it is kept but never served.
+- Another archive fills only gaps below the ledger's height, and only if the operator names it: archives do not discover each other.
+- A restore keeps its addresses but fetches the balances again if peers replace the snapshot while the node is stopped, or if it is over three intervals late to roll forward.

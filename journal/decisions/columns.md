@@ -128,3 +128,15 @@ This attack has no defense yet. Honest leaders could leave such units out, which
 ## What did not help
 
 Allocating each era's lists of units in advance, with a tighter log buffer, saved 25 KB of allocation a round and no time.
+
+## Settings of the encoding of units in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+The phases are `proposal` < `confirmation` < `witness`. A panorama travels as a run-length coded difference of sequence numbers,
+with unit ids only for known equivocators, and is checked against the panorama hash.
+An id that equals the batch's last one for that validator is omitted, and the top bit of the validator's 2-byte index says so.
+
+A unit takes 100 bytes beside its body. In bundles and in the log, the first confirmation of a shared body is followed by a *column* with the others: a bitmap of creators, and 64 bytes of
+signature each. The receiver takes each sequence and `previous` from the creator's entry in P's panorama, unless the column has a *link* that states them.
+A column whose proposal is missing waits for up to 8 rounds, within a limit of 8 columns per peer. Every node holds each unit's own signature.

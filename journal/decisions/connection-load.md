@@ -114,3 +114,29 @@ the first failures would cost 90,000 exchanges, which any peer could set off, an
 | 4 KiB (shipped) | 23.4, 23.6 | 13.7, 14.0 ms |
 
 That is 23 MiB for 1,000 validators. One poller for all sockets would save the 8 KiB stacks too, but `crypto/tls` needs a blocking reader.
+
+## Settings of peer connections in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| work | limit per node |
+| --- | --- |
+| dials and validators' inbound handshakes | 25/s, or 100/s while `catching_up` or `no_quorum` and for 3 s afterwards; lower in proportion once round trips exceed 300 ms. A first dial that ends within 100 ms is free. The validator whose last inbound handshake is the oldest goes first. |
+| unsolicited packets of validators, from 64 validators on | An equal share of 1,200/s each, and a common reserve of 150/s and the shards of decoded proposals. While that is empty, a validator above its share is disconnected for 10 s or more. |
+| repeated dials of unreachable validators | 5/s, and 4 more for each one that connects again |
+| probes of silent connections | 2/s, the longest silent first |
+| one dial | 30 s to resolve a host name, and 2 s for each of up to 8 of its addresses, which start 250 ms apart. Addresses at which a handshake failed come last, one at a time. |
+| reading from observers | 2 MiB/s and 2,000 messages/s. Each slot has at least an equal share, and at most half. |
+| observer slots | `peers.max_observers`. When none is free, a newcomer takes one from a source network or address that holds at least two more than its own. Otherwise its host waits: half of the slots are leased to the waiting hosts for at least 30 s each, round-robin by /16 network (IPv6: /32). |
+
+| condition | result |
+| --- | --- |
+| The peer's host acknowledges nothing | About 1 s after the first lost packet the peer counts as unreachable, or later if round trips are long. The connection is kept for up to 15 min, and replaced if a new one succeeds first. |
+| The peer's process responds to no probe | The connection is closed 30 s after the probe. On Linux, an observer turns to another validator after 2 s. |
+| The peer's process reads nothing | The connection is closed after 15 min. |
+| The two ends have no protocol version in common | `bulrush peers` and the log name the versions of both, and `bulrush status` the weight that is missing. Otherwise they use the highest common one. |
+| Two processes have one validator key | The process that its lease names gets the validator's connection. The other is served as an observer, in a slot of its own, until that connection fails or the lease moves. |
+| An observer reports `no_quorum` | It replaces one of its validators every 2 s at first, and then every 10 s. It dials a replaced one again after 10 s, or after 2 s if it finds no other. |
+
+The first and third rows need Linux. With 300 validators, a connection without traffic is probed every 90 to 250 s, so a firewall should keep idle connections
+for 5 min. On Linux 6.15 and later, connections resume about 1 s after an outage, without handshakes. Older kernels retransmit too rarely for that, so the node closes them after a few seconds and dials again.

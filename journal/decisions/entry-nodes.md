@@ -89,3 +89,19 @@ reshuffled the set.
 | each ranking replaces two preferred nodes that refuse (kept) | 224 | 1.28 | 1.30 | 0 |
 
 The median run sends as many messages as before, about 2,520 a second. These figures are from the model, not from real machines.
+
+## Settings of the Go client in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| Mechanism | Behavior |
+| --- | --- |
+| expiry | From a certified block time that the client has had for at most 5 s. If that is over 15 s from the local clock, as in a stall, signing waits until it advances. Both scale with the window. |
+| entry nodes | Up to 16 of those that finalize about as quickly as the best, or 64 under overload. A few transfers try the others. A sender's open transfers share one node while it has space, except those that are refused or late alone. |
+| batching | One stream per node, with 5 to 100 ms between messages that are not full. Behind an HTTP/1.1 proxy each message is a call, up to 32 at once. |
+| retry | At once at two other nodes, then after 250 ms, doubling to 2 s. Each node gets a try before one gets a second. |
+| overload | A node that refuses gets one transfer per result, and gradually more. The rest wait in the client and leave it oldest first, but last if they are about to expire. |
+| hedging | After 1.5 times the upper quartile of recent latencies (150 ms to 10 s), late transfers also go to another node: one copy per four submissions plus 100 a second, and only a few in a stall. |
+| faulty nodes | Avoided for 1 s after a connection failure, 8 s after a hedge that helped, four times as long per repetition up to 5 minutes, and 5 minutes after an invalid response. |
+| proofs | With up to 4 streams or 16 open transfers, they come with the results. Otherwise the client requests each block's proof once, a round ahead, and up to 33% uses provisional results. |
+| reads | Go to another node after an error, or 0.5 s without a response (1 s for blocks). A block stream that is 2 s behind tries another node that often. |

@@ -50,3 +50,15 @@ without a gap of more than 0.5 s.
 - A set of fewer than four cannot rotate a key, because the continuing validators are no quorum.
 - A role change closes the client connections of that node.
 - A node's thresholds refer to the set of the block. Only clients cap them by the transitions since their anchor.
+
+## Settings of the exchange of changes in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+A node that takes a change from a client sends it to all validators, and then to eight each second. Each keeps one of the governance keys and one of each operator, and proposes them in its turn.
+
+After epoch 0, each node states its epoch at the start of a connection and at each change. It drops the live messages of a validator in an earlier epoch, holds up to 16 of one in a later epoch,
+and requests the missing transitions, each with its checkpoint. It stores them before it fetches any block or snapshot of their epochs.
+A validator that cannot authenticate a dialer of an earlier epoch sends it the transitions instead of a TLS handshake. So a returning node needs only one address at which a validator still listens.
+
+Connections between unchanged keys stay open. A node whose own key joins or leaves opens its stores again in its new role, which closes its clients' connections.

@@ -62,3 +62,15 @@ The change was not measured at 300 validators.
   Only collectors now poll after one timeout, and the shortest request timeout is 100 ms instead of 60. In the simulator, with 100 validators for 15 s, the requests per node went from 9 to 6 in `fork-bomb`,
   8 to 5 in `dense` and 3 to 1 in `slow-leaders`. The price, in 3,000 attacks from seed 760000: the longest resumption went from 3.9 to 5.9 s, and 9 runs took 3 s or more instead of 5.
 - **The leader is the best source for what its bundle needs.** It is also the busiest node. A missed proposal now comes from any peer, with its payload, in one exchange.
+
+## Settings of fetching units in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| setting | value |
+| --- | --- |
+| Request timeout | Three median response times, at least 100 ms. Whenever it expires without any response, or a claimed holder sends no data, a value above 0.5 s halves, down to that. |
+| Backoff | Up to 0.5 s, or a refusal's retry time |
+| Priority | Own messages, control responses, fetches, catch-up; then the least served peer |
+| Page | 64 to 256 KiB, or 512 KiB for a peer that joins the era, built when it can be sent |
+| Early proposals | Up to 8 MiB wait for their round (slow links) |

@@ -91,3 +91,21 @@ Reading the code found one more: pending duplicates and far-future units each co
 - The first bomb did no harm even without admission. The attacker's own 13 MB/s uplink was the limit.
 - Over 1% of the first runs failed because the attack stopped: an attacker runs the real replica, which halts when it sees its own fork.
 - Private chains that arrived after a witness were exposed before most nodes had cited them. They now arrive just before one.
+
+## Settings of admission in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+A proof is the endorsed set and the body hashes from the unit to its tip, so its size does not depend on the era's length. A node keeps each proof and passes it on.
+An endorser ignores a page that starts above twice the round after its highest. Stored sets without a page cover a whole chain, and are no longer endorsed.
+
+- Only a collector takes unsolicited units into its DAG, unless the links are sparse.
+- On seeing two conflicting headers, a node disconnects their signer at once and sends the pair to the next leader. It records the evidence once
+  that leader's proposal lacks nothing else, or after 3 rounds, or in a stall. All nodes then close the first chain at the same unit, and no tip is needed.
+  A node that is still fetching the era's units records it where the responses have it.
+- A node collects endorsements only when a request needs them, and only as a recent leader, as a *volunteer*, or in a stall as or for a collector.
+  The volunteers are the first eight leaders of round 1, and about eight random validators in each attempt of a stalled round.
+- Any other validator signs its tips and *offers* them to the collector that needs its units. The collector has all offers endorsed as one set.
+  An endorser that knows another tip of a signer returns it, and the collector starts again without that signer.
+- After a forked proposal the next collector waits for all offers. Its request and its collection each restart the timeout, at 2.5 `T`.
+- A validator requests a window certificate after two timeouts, and signs one only if its round or the last has had two.

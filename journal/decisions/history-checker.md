@@ -33,3 +33,19 @@ signing from the seed and the stored address with no cache.
 - The first test of whether a threshold is reachable used only the summit bound. The cap `q - W/3` is tighter: 50% needs 84% of the weight.
 - Fast polls first lasted for a minute after each fault whenever a node's height had not changed. In a partition run at 300 validators that made
   5,000 status calls per second during the next stall, on the cores being measured. They now end when the node first advances.
+
+## Settings of the checker in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| promise | requirement |
+| --- | --- |
+| P1 | Every result `final` is in the order with the same height, index and outcome. |
+| P2, P3 | Every honest node and reader has the same commit at each height, and reaches the end of the order. No status, `ReadBlocks` or `GetAccount` is behind an earlier one of that node, unless it is marked as stale after a loss of data. No look-up, proof, history or resend denies a transfer that the node has served and still holds. |
+| P4 | Every result and block has the requested threshold, and readers advance at each threshold that the honest weight can reach. |
+| P5, P6 | Every honest node has exactly one evidence record per equivocator, and stores at most `window` forks of it per validator. |
+| P7 | No node has evidence against an honest key. |
+| P8 | A side without a quorum stops within 4 s and stops accepting transfers within 20 s. A block is final within 10 rounds of the return of a quorum, after any fault. |
+| P9 | Every returning node catches up and votes; after a lost disk, once it has a new lease. A further fault excuses it only within its first minute with a quorum. Every validator votes in the second half of the run. On a link below both 16 Mbit/s and 2.5 times the validators' median traffic, it must instead serve clients without interruption. |
+| P10 | Disk use stays under the cap, the data that a node never prunes included. Under `limit`, resident memory stays under `memory_cap` (256 MiB). |
+| P11 | Every valid transfer is final once, inside its window, with the right outcome and fee. The order has no other transfer, and the reported balances and entry counts match. One client repeats a payment from new wallets, if an account is otherwise unused; those reported as applied add up to what arrived. |

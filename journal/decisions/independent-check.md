@@ -68,3 +68,26 @@ Every test function that was changed or deleted since c0ae835 was compared with 
 - The bounds on stored forks and the count of rounds after a heal, which the harness does not read; growth over hours.
 - Hostile forwarders, and unsigned refusals sent to the Go client. Forgeries came only through the API, and hostile API nodes lied to the client only about nonces.
 - A log whose whole end is zeroed looks like a restored backup. 40 such cases caused no double signature, but no peer was cut off.
+
+## Settings of the black-box checks in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| rules | requirement |
+| --- | --- |
+| P1 to P4, P7 to P9 | As for the testbed. A key that runs in two processes must not equivocate either. |
+| P11, ledger | A replay gives the same outcomes, fees, balances, entry counts and seal roots. Each transfer is signed, and ordered once within its window. Each node's balances add up to the genesis supply. |
+| P11, results | Every valid transfer ends with a checked proof of `final` or `expired`. None is ordered that was `expired` or only refused. One that a running node accepted is ordered before a distant expiry. |
+| `payouts` | 8 processes make 50,000 equal payments from one key with the Go client, two per payment file. Workers and nodes are killed, the chain stalls beyond the window, and an entry node reports `expired` with missing, forged, foreign and replayed proofs. Each payment arrives once. |
+
+`go test` runs only the modifications, on a record of the workload `sample`. Record it again after a change of a format.
+
+| `-scenario` | faults |
+| --- | --- |
+| `random`, `random-with-ban` | All of the following, and pauses, lossy links and lost directories, on a topology that the seed draws |
+| `power-losses`, `total-power-losses` | Unsynced writes of an ext4 image are discarded. |
+| `second-homes`, `restores` | Standbys, `--take-over`, copies of running homes, moves with and without a confirmation, and backups |
+| `long-partial-partitions`, `long-stall` | Validators in a line, ring or star; no quorum |
+| the others of `-help` | One scripted case each, which `-control` runs without its trigger. `narrow-link` fails on the known delay before a validator on such a link votes. |
+
+The exit status is 1 after a violation, and 2 if the run is invalid. Rules that start with `note` fail no run. The seed does not fix the timing, and some rules have time limits, so give a run three idle cores.

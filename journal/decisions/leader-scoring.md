@@ -47,3 +47,25 @@ With a third of the weight, one of 16 ranks is hostile in 99.8% of the rounds, s
 
 Only three late leaders are now skipped, which ends such a succession after five rounds on average. Validators without a unit for 32 rounds are skipped without limit.
 When 30% stop at once, 0.8% of the next 32 rounds therefore still time out. These figures are calculated; no attacker tries the capture.
+
+## Settings of scoring in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+- A demoted validator is suspended from leading for 8 periods of `era_rounds` blocks, doubling with every 3 strikes above 6, up to 64.
+- Those with the most strikes are suspended first, as long as they and the banned validators have at most a third of the weight.
+
+A block lists up to 32 *complaints*: turns of the last 16 rounds, by age and rank, that its proposer found poor.
+The *complaint limit* excludes the ranks behind the proposer of a round's block, and allows two complaints about a round without a block.
+A turn is *poor* if at least half of the blocks of the next 16 rounds, and at least four, complain of it. Under rules version 1, two of four suffice.
+
+| turn | strikes, at most 40 |
+| --- | --- |
+| Not poor, with a block | three-quarters remain, rounded down |
+| Poor, with a block that complains of the previous round's block | 2 more, and 3 more for that block's proposer |
+| Poor, without a block, after a round with a block and complaints in under a quarter of the blocks | 6 more |
+| Any other poor turn | 3 more |
+
+New strikes that leave a leader with 6 or more demote it. If the third has room, it gets no further strikes in that era, and validators skip it from four rounds later on.
+
+Each round has up to 16 ranked leaders, drawn by weight from a stream seeded with the chain id, era number and round. Standings only filter that stream.

@@ -53,3 +53,17 @@ A row may include other commits than the one that it names. [performance.md](../
 2. Charge a peer for its packets before reading them. Floods inside the limits saturate a shared core ([worst-attack.md](worst-attack.md)).
 3. Stagger the handshakes and the joins of returning validators, which are the storm's two latency peaks ([slow-links.md](slow-links.md)).
 4. Take the next leader's sync of its own confirmation off the path to its proposal: 4.5 ms a round, and 86 to 244 ms in four of nine slow rounds that we traced.
+
+## The measurements behind the hardware table
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+The table in operations.md adds a margin to this measured use of an earlier version. The runs have 1 million accounts, five validators to each AMD EPYC core with IFMA, and unlimited links (method).
+
+| scenario | node | cores | MiB | Mbit/s sent | Mbit/s received |
+| --- | --- | ---: | ---: | ---: | ---: |
+| `steady`, 3,000/s | mean validator / busiest | 0.06 / 0.11 | 123 / 125 | 8 / 14 | 8 / 8 |
+| | archive | 0.09 | 62 | 0 to peers | 5 |
+| `steady --rate 15000` | mean validator / busiest | 0.09 / 0.12 | 135 / 140 | 16 / 29 | 16 / 17 |
+| | archive | 0.09 | 91 | 0 to peers | 10 |
+| `thousand`: 1,000 validators under attack, 3,000/s | mean validator / busiest | 0.06 / 0.12 | 166 / 199 | 6 / 12 | 6 / 7 |

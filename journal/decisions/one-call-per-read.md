@@ -20,3 +20,13 @@ The same script, with haproxy and the new transfer format, now has 0 omissions i
 **Thresholds above 33%.** The read index covers only 33%. A node's own height at 50% can be below another node's, so the old default end of `blocks --threshold 50` could omit a transfer even without a proxy. The range now ends at the height for 33%, and the command fails if that block does not reach the threshold in time.
 
 **Without a pinned genesis**, `account` compared two nodes and replayed the blocks between their states, in 268 lines. It now checks the ordinary proof against the genesis that most of three nodes have. One lying node of two now causes an error only if it lies about the genesis.
+
+## Settings of reads in the Go client in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| transfer not found | None. `ErrNotFound` takes all nodes, or three and one that holds every block, while the others get 4 s. All may lag. A poller should list few nodes. |
+| pruned | None. It takes every node. A stream waits a minute for those that fail, and then ends with another error. |
+
+1. The client asks three nodes (8 for a height) for their state after the read index. That is one call, so a URL may be a load balancer.
+2. It takes the highest response with a proof. One honest, current node suffices, if it responds within 2 s of the first. A higher response without a proof yields after 10 s, or after 2 s once three are proved.

@@ -116,3 +116,23 @@ One shortened run each on fast machines:
 | `overload` | 19,400/s; accepted p99 3.5 s; seconds of 11,000 to 28,000 | 22,000/s; 3 s; half of the peak | A second holds two to four blocks, so only shorter ones smooth it. The first 5 s have a p99 of 4 s, from what the headroom admitted. |
 | `burst-failure` | p99 5.5 s | 2.5 s | The leader builds 80 ms after its quorum, and early era ends take 8% of the time. |
 | `catch-up-storm` | voting after 17 s; live p99 1.9 times | 30 s; 1.25 times | The median triples for 5 s while most returning validators download at full speed. On slow machines at nice 10 the ratio was 1.55, so the reserve may have raised it. Pacing the download over the 30 s is not built. |
+
+## Settings of the pool and the payload window in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+A block is *full* at the payload window (`bulrush_pool_payload_limit_bytes`), the least of:
+
+- `max_payload_bytes`, and the limit that validators confirm;
+- twice the largest of the last four blocks, and what the recent blocks' rate orders in a third of a second, or in three times a small block's interval if that is longer. Neither goes below 160 KiB;
+- a congestion limit, which halves from the second leader timeout in a row, doubles with each block up to 3/4 of the window that failed, and then grows by 1/16.
+
+| limit | value, at 90 bytes per transfer |
+| --- | --- |
+| a node's share of a full block | its fraction of the recent blocks, and at least an equal share |
+| headroom | a full block in an idle network; none once blocks are 85% full, or from the third timeout |
+| forward limit, per batch | 1.25 shares and the headroom, or a third of the backlog up to a third of a block; times 1 more for each of up to 3 blocks that took nothing from the pool; at most 8,192 |
+| covered transfers in the pool | a share per unexecuted block and 3 more, or 1 s of the node's throughput; and 4 times the headroom |
+| one sender or connection | 4 times the free capacity: 80% of it when alone, or about 6,000 transfers in an idle network |
+| clients' signature checks | a third of each processor's wall time, shared among connections by the same rule, and among addresses with the factor 8 |
+| forwarded transfers at a leader | 4 blocks of `max_payload_bytes`; the longest batch is halved first |

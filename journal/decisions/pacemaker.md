@@ -108,3 +108,28 @@ Traces of every validator, commit `33f8b12` with tracing and unfinished changes 
 - We kept the old delay for an overdue checkpoint as a special case. Once a result needed a quorum's commit hash, a stubborn voter could burn ten rounds anywhere in an era, so it became the first step of the backoff.
 - We dropped the slower pace of a validator that is a quorum alone. Absent validators then never returned from behind its send queue.
 - Four of the first 12,000 runs stalled for good. A second step in one call replaced the task that the first waited for, and no timer ran.
+
+## Settings of round timing in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+A validator orders the leaders as scheduled, without equivocators. Move to the end those that are demoted or absent for 32 rounds, and those that were not on time in any bundle of rounds r-5 to r-2 that the last confirmed proposal cites. At most three of the latter give way to the first leader. If none does, a first leader that missed two of those bundles changes ranks with a second that missed fewer.
+
+The estimate `E` is the 40th percentile of the last 15 rounds, or the shortest of the last three if that is more.
+
+| setting | value |
+| --- | --- |
+| Timeout `T` | 2.5 `E`, from 150 ms to 4 s. From the third attempt it doubles, up to 0.5 s. A leader gets none if it is disconnected, or once its proposal lacks a block or exceeds a limit of step 4. |
+| Hedge | While rounds certify blocks, the first attempt ends after 0.6 `T` plus a round trip, or 1.1 times the second longest of the last six rounds if that is more. That counts as a timeout only if a backup leads. |
+| Floor of `T` | Once two leaders have proposed in one round, it doubles with each round that has two timeouts, from the second. It is also 2.5 times the lag with which the validator handled timeouts in two successive rounds. A certificate removes it, as do the first returning validator and recovered links to a third of the weight. |
+| Round duration | At least 25 ms, or 250 ms with nothing to order |
+| Leader's wait after a quorum | Up to 0.5 `E` for recently punctual validators that would save a summit level, and 0.15 `E` for a margin |
+| Turn of a backup leader | 0.5 `T` |
+| Leader without a quorum | After 0.6 `T` it broadcasts its units, with the proposal that they confirm. |
+| Witness step | If a summit needs several levels and the last round certified nothing, or the era ends, the leader first broadcasts its witness and collects everyone's. That adds a level. |
+| Late validator | It also sends to a later leader, up to 31 rounds ahead. |
+| Complaint | A missed turn, a round above 0.67 `T`, omitted units that cost a level, a payload under an eighth of the recent ones, or one whose entries are all dropped. A payload is not judged if all entries of its parent were dropped. |
+| Complaint of the predecessor | Also if the leader had to broadcast its units, lacks units for a level, or got its quorum 0.27 `T` after the first third. |
+| Early era end | A leader chooses it unless it is a backup, has a complaint about the last 5 rounds, or one of the last 4 blocks is full of requests. After 12 blocks it always does. |
+| Backoff | 250 ms, doubling every second round. It is suspended while a quorum agrees, and briefly when a validator returns. |
+| Link probes | From a backoff of 1 s on, 64 a second, which peers echo. A link whose response time falls to a quarter, from 0.5 s or more, exempts its share of 12 rounds. For 12 more, a validator follows a third that has ended the round. Each delayed round renews both. |

@@ -83,3 +83,14 @@ A code that may miss 15% of the receivers, with repair by hash, saved 14% of the
 - No parts are built across an era change, so its backlog takes some rounds to drain.
 - A part is built on the loop, which delays that validator's own unit.
 - Streaming over long distances was not measured. It adds two rounds there, and begins at the same rate.
+
+## Settings of parts in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| subject | rule |
+| --- | --- |
+| Streaming | A validator streams from recent payloads of 112 KiB and 2 MiB/s on, until they fall to 55% of that, unless it mostly waits for its core. |
+| Disseminators | The first four leaders of a round each get a quarter of the forwards, two rounds ahead. Each broadcasts a part of up to half the recent payload size, with a code that may miss 15% of the receivers. |
+| Citation | Validators check a part's signatures on arrival, and list its hash in a *receipt* to the leader. In the part's round or the next, a leader cites it if it is valid, and is its own or held by over half of the weight. |
+| Repair | A missing part is requested after 0.12 `E`, and the whole payload after `E`. |

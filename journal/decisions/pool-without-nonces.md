@@ -61,3 +61,35 @@ and credited exactly once (one run, no faults). One sequence, and `transfer`, `a
 | unfunded capacity, a known issue | `TestSendersThatMoveTheirFundsDoNotLimitAnother`, `TestSpentFundsRemoveOnlyTheUncoveredTransfers` |
 | accepted ids across restarts | `TestRefusalAfterARestartIsNotTerminal` |
 | `stale_nonce`, `nonce_pruned` | `TestOldTransferGetsItsResultInEveryState`, `TestTransferOfAMissingBlockIsNeverCalledExpired`, `TestInvalidSignaturePrecedesExpiry` |
+
+## Settings of leaders and observers in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+A leader omits the ids in the replay set or an unexecuted block, and stops at the set's free capacity. Leaders and pools also omit a transfer that expires within
+a recent block interval times two more than the unexecuted blocks, at most a quarter of the window.
+
+A full block is divided in proportion to the backlogs that the forwarders state, so all wait about equally long. The backlogs count for at most 6 blocks,
+and each forwarder gets at least half of an equal share. Within a batch, senders take turns for an eighth of the positions, and the oldest transfers get the rest.
+
+| attack | defense |
+| --- | --- |
+| forged transfers | The forwarder is penalized, and ignored for that leader's next 64 blocks. The leader selects again, so a forgery displaces nothing. |
+| unusable transfers | The leader decodes an equal share of a block from each batch, at least 32 transfers, and 3 more for each usable one. |
+
+### Top-ups
+
+Top-ups leave at 50% and 75% of the round estimate after a confirmation, less the round trip to the leader.
+One has only new, covered transfers, needs over 1/96 of a recent block, and shares the forward limit with its batch.
+
+### Observers
+
+An observer, or a validator that is not connected to a quorum, sends each transfer to one validator, which admits it like a client's and returns a receipt.
+
+| event | result |
+| --- | --- |
+| 64 KiB on one connection have no receipt | Further transfers go to another validator, or wait. A batch stops counting after 1 s, or after 10 s while it is unsent. |
+| A batch is unsent for 0.5 s | For a minute, that connection queues at most 4 KiB more than it has transmitted in the last 0.5 s. |
+| The receipt names transfers for which the pool lacked space | They are sent again. That validator gets none for 50 ms. |
+| A transfer is not executed after twice the usual wait, and at least 0.5 s | It goes to another validator. The delay doubles, up to 4 s. |
+| A validator of an observer states `catching_up` or `no_quorum` | It gets no transfers for 10 s, unless all do. Those that it holds go to another at once. |

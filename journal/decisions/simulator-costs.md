@@ -41,3 +41,18 @@ The three together have a mean round of 302 ms. So the model is within 30% over 
 
 We first charged a packet unless the previous message had the same receiver. An attacker's burst of five shards to every peer then cost five packets each, and eleven such attackers
 saturated every core: a run at 100 validators missed its 10 s. The transport writes once per peer and flush. With one packet per connection and step, that run resumes in 0.9 s.
+
+## Settings of the cost model in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+Honest nodes share cores, five to one in the latency scenarios. A core runs one node's step at a time, the leader's first, and is up to 60% slower than the table.
+Attackers compute for free. The model was fitted to the mean rounds of 300 validators on the testbed, within 30%.
+
+| work | µs |
+| --- | ---: |
+| Packet, sent / received | 260 / 120 |
+| KiB, sent / received | 7 / 5 |
+| Batch of signatures / each signature with its unit | 45 / 7 |
+| KiB of payload, validated and executed | 42 |
+| Step / log sync | 30 / 400 |

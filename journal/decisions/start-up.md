@@ -32,3 +32,36 @@ One run on slow machines, with five restarts of each validator, still had 16.7 s
 | Connect while the stores open | On a shared core both steps wait for the processor. Peers would also queue broadcasts for a node that rebuilds its ledger. |
 | Request the lease before the catch-up | A restored disk image would take the lease from its running original, and a validator that never catches up would end eras. |
 | A cheaper handshake | It already uses X25519 alone and no tickets. Its packets cost more than its cryptography. |
+
+## Settings of a start in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+At every start a validator queries its peers, with a nonce, for the highest header of its key that they hold, accepted or pending. It does nothing else until a quorum has
+responded from eras that a checkpoint proves. Unless those are holders, and always before a resumption, it then waits up to 2 s for the other peers, or until 0.5 s after the last response if none of them is connected.
+After its catch-up, it is in one of these roles:
+
+| role | condition | signs units | requests the lease |
+| --- | --- | --- | --- |
+| `holder` | The era's lease has its token. | yes | no |
+| `resumed` | Its home owns the lease, and the era is *blocked*. This ends with the era, unless the lease is still the wildcard. | yes | yes |
+| `requesting` | Its home owns the lease; or the key has signed nothing for 8 blocks and 2 s, or 5 s after a grant; or `--take-over` has had no grant yet. | no | yes |
+| `standby` | None of these. It asks three peers for the key's highest header every 250 ms. | no | no |
+| `needs_override` | Another home owns the lease, the era is blocked, and it has seen no certificate for 5 s. | no | as above |
+| `duplicate` | While it was the signer, the key has signed a unit that its log lacks. This is final. | no | no |
+
+An era is blocked if a quorum, the process included, has responded from it, and either the holders are no quorum, or a quorum has seen no new certificate for 5 s or for two rounds of the backoff.
+A peer whose validator connection belongs to another process of the key does not count. While most peers are of that kind, the process follows certified blocks as an observer does.
+
+A request goes to all connected validators, and then to eight of them each second until a block has it. A resumed validator sends it only to the next leaders. A validator keeps the latest one of each key, and checks at most two a second for each.
+If the requester lacks a connection, two receivers pass it on to their leader, each at most twice a second for all requesters together.
+
+A validator that lacks responses after 1 s repeats up to 32 queries a second through random peers, and a rebuild does that for its inventory requests.
+Such a request and its response are signed and take one *relay*, which forwards `max(8, 2400 / n)` messages a second per source and per target. Sources with at most 3 a second may together overdraw a target's budget by 32. The last 16 of those need a source's own allowance, which refills at `1 / n` of the rate.
+
+An *inventory* states the length of each chain in a peer's DAG, and whether the peer owns its lease. A peer that has received nothing new for 2 s first discards the requester's pending units.
+A relayed inventory states no stall while a connection to the requester's key exists. A rebuild fetches every unit of every inventory, and the validator's next unit cites all of them.
+
+Each response also claims a final height. The validator serves no balance and no negative result below the lowest height that no claim of some quorum exceeds.
+After a loss of data, that quorum excludes the validator, the claims are the heights of the peers' highest *votes*, and it needs a certificate at that height.
+The votes are the margin for blocks in flight: a quorum has voted for every block that anyone can have reported. Peers that have lost data and not caught up do not count. The condition ends with a grant, or two eras after the start.

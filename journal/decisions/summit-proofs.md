@@ -64,3 +64,22 @@ It pays when validators are absent too. These are p50s from `bulrush-sim latency
 
 Conflicting finality is too rare in random runs to expose a wrong proof. So the simulator recomputes each released proof's threshold naively from the units, and does the same for forgeries
 made from it. Most planted errors then fail within ten runs; the missing check of a signer's intermediate votes needs about a hundred ([simulator.md](../../docs/simulator.md#planted-bugs)).
+
+## Settings of certificates and attestations in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+- While certificates pause, a node also searches the downsets of units that name a higher finalized block and lack some of its evidence. A summit there counts.
+
+A certificate needs units that name the same block. So a validator whose `finalized` would pass a multiple of 16 first names the highest such height, unless the era ends.
+Those certificates take late signers for 256 heights, and all others for two. After three rounds without a certificate, it also stops at the highest block that over half of the weight has named.
+
+- The list depends only on P's downset. From P's majority block down to, but without, P's finalized block, each block gets the k with the lowest q for 33%.
+  A block is listed only if its k is higher than that of the blocks above it. In a healthy round that leaves one claim, with k = 1.
+- A validator omits a claim unless it has executed X and its ancestors and, if it is in S, all its units from its entry in the base to this confirmation support X.
+- P and the confirmations by members of S are level k. With the commit, they prove X to a client one round before its certificate (format).
+  The proposer does not sign the attestation, so the threshold is also at most `B` plus the weight of the other signers.
+- If a proof at t1 conflicts with a summit, certificate or proof at t2, the Byzantine weight is at least min(t1, t2).
+- A false attestation is neither invalid nor an equivocation. So a proof never advances `finalized`, ends an era or raises a validator's threshold.
+  A node releases one only after it has synced its own units in it.
+- A node serves a block's first proof of 33% at once, before it logs the proof or executes the block; a collector does so before it proposes. Every signer has synced its unit, so no crash can undo the block.

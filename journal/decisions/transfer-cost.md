@@ -93,3 +93,20 @@ and its gain is a prediction**: about 7% of a validator's time. Older blocks are
 | One signature batch at the leader instead of four | 1 ms per block, but a forwarder's invalid signature would waste more |
 
 A leader still allocates 6.9 MB per full block. Message buffers, shards and their hashers are now most of a follower's allocation.
+
+## Settings of process memory and scheduling in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| memory | rule |
+| --- | --- |
+| Go heap | Twice the live heap. On a shared core, the goal is 96 MiB or 2/3 of `runtime.memory_limit`, and at least 1.5 times the live heap; the node faults it in, and holds about 120 MiB. Setting `GOGC` turns this off. |
+| page cache | Written pages are evicted, except the ends of the log and of each block segment. An archive evicts no blocks. |
+
+| setting | when | needs |
+| --- | --- | --- |
+| a timer slack of 1 ms, for which the program executes itself again | at start | `/proc`, and its executable file |
+| a timer slack of 10 ms for the Go runtime's monitor thread | at start | `CAP_SYS_NICE` |
+| a time slice of 20 ms | always | Linux 6.12 |
+| nice value raised by up to 10, while the node still gets a quarter of a core | until it first leaves `catching_up` | `CAP_SYS_NICE`, or `LimitNICE=+0` |
+| nice value lowered by 19 | from the round before its turn as leader until its proposal | `CAP_SYS_NICE`, or `LimitNICE=-19` as in the shipped unit |

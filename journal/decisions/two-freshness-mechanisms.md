@@ -44,3 +44,21 @@ block without its checkpoint, and then has the old table. The rule now needs not
 3. The quorum must be from one era. It intersects the voters of that era's last block, so the era had not ended.
 
 A read that begins in the last round of an era therefore waits for its retry, 0.5 s later.
+
+## Settings of freshness and the read index in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| condition | result |
+| --- | --- |
+| The age reaches 10 s, or eight idle rounds if that is longer | The state is stale: reads have `is_stale`, transfers are refused and `/readyz` fails. A validator keeps signing. |
+| The process does not run for 5 s, or the machine sleeps | The same, from the first call afterwards |
+| The age is back under 3 s | The node serves again. |
+| The state has been stale, or over 5 s old, for 20 ms per validator, and at most 2 s | The node runs the read index, and counts its age from the nonce. So a fast clock costs messages, but not service. |
+
+1. After the call has begun, the node draws a nonce. A validator sends its digest to all validators. An observer, a standby, or a validator that reaches no quorum has a peer do that. An upstream observer sends one digest for all its observers' nonces.
+2. Each signs its era, and the greater of its certified height and the highest block with transfers that it has voted for. Only the home of the era's lease signs, and only until it votes for the era's last block.
+3. The read continues once the heights of a quorum from one era are final at 33% on the node. It asks again every 0.5 s, and fails with `no_quorum` after 30 s.
+
+A voting validator also accepts the votes of a quorum that cites a unit that it signed after the call, so sparse links suffice. Any other node needs a quorum within two hops, and an observer replaces peers after 5 s without one.
+Concurrent reads share one collection per 5 ms per validator, and at least 50 ms. Without reads, nothing is sent.

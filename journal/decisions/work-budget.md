@@ -53,3 +53,25 @@ The simulator fails a run in which this happens to an honest peer, and none did.
 - Messages that cost no tokens are limited only by the mesh: 40 of 300 validators may send each node about 10 MiB/s and 4,000 messages a second. A limit that follows the median peer would cover them,
   but an honest relay near a node may send it many times the median.
 - Requests within the budget are served. `request-flood` at 100 validators has a p99 of 495 ms in 12 s.
+
+## Settings of the limits per peer in 0.5.0
+
+As of the commit "Record each change's gain in peak, and the new defaults".
+
+| resource | limit per peer |
+| --- | --- |
+| units that wait for dependencies | 256 KiB, for 4 rounds |
+| payloads of its proposals that are received but not loaded | 3, in memory |
+| its parts | one for each round among whose first five leaders it is; 12 MiB in memory for all validators, nearest rounds first |
+| messages of the next era | 4 messages, 192 KiB |
+| CPU time that adds nothing to the DAG, in signature checks | its share of 4,500/s, at least 15/s, for each of small, large and awaited messages. Large ones also share 1,500/s among all peers. |
+| units and payloads served on request | its share of 4 MiB/s, at least 8 KiB/s; all peers share 256 KiB/s more |
+| shards relayed for it as leader | its share, by weight, of 24 MiB/s, with a burst of one full proposal |
+| transfers admitted for a validator that reaches no quorum | 64 KiB/s |
+| window certificates | one per `K` units, at most 19.8 KB each, until the era ends |
+| bytes and messages read | 48 MiB/s for each of up to 4 cores and 30,000/s, divided by `n`, at least 128 KiB/s and 100/s |
+| incomplete messages | one per lane. When the lane's memory is full, the peer whose messages were incomplete the longest loses its message. |
+| evidence | one record of two headers, about 550 bytes, kept for good |
+
+A share of those rates is half by weight and half equal. CPU time is charged before the work and refunded as far as the work was of use (each message kind).
+A node stops reading, for up to 4 s at a time, from a peer that has used up that budget.

@@ -14,7 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-// docs/ledger.md describes the files.
+// The package comment describes the files.
 const (
 	// Bytes of the address table beyond the account count of the newest state are not trusted.
 	addressFileName = "address-table"

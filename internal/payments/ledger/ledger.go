@@ -1,9 +1,3 @@
-// Package ledger executes transfers and stores the accounts.
-//
-// The state is a set of immutable mapped files plus in-memory overlays with the accounts that
-// changed since. A background flush writes an overlay as sorted deltas, and merges a few older
-// files. There is no redo log, because the block store executes the blocks above the newest stored
-// state again after a restart. docs/ledger.md describes the files.
 package ledger
 
 import (

@@ -1,19 +1,3 @@
-// Package blockstore is the block store. It keeps each executed block,
-// with its outcomes and some certificates, in append-only segment files.
-//
-// Invariants:
-//
-//  1. The last stored commit is the executor's last commit.
-//  2. At most one segment is active. A sealed segment is durable and immutable.
-//  3. The durable checkpoint is at or below the last durable block.
-//  4. Only pruning deletes an intact block, because no peer may hold it. So there may be
-//     gaps, and blocks above the last commit that wait for the executor to reach them.
-//  5. Every read is checked. One that finds damage turns the damaged blocks into a gap.
-//  6. A segment holds only frames that this node wrote, or that selectProvenFrames accepted.
-//     Other intact frames stay in unproven files, which no read uses.
-//
-// One goroutine appends, restores, merges and sets certificates. Prepend, Sync and the
-// methods that read are safe for concurrent use.
 package blockstore
 
 import (

@@ -1,4 +1,3 @@
-// Package wal implements the write-ahead log.
 package wal
 
 import (

@@ -1,7 +1,3 @@
-// Package adversary turns an honest validator into an attacker. An attacker
-// runs the real replica with a real key and wraps its transport, application and
-// event interface, so the same code runs in the simulator and as a process.
-// Each attack is one file. The package is never linked into the node.
 package adversary
 
 import (
