@@ -109,7 +109,7 @@ func (n *Node) freeDisk() {
 	n.cluster.recordFault(n.index, "free_disk", "")
 }
 
-// wipeNodes follows "Home lost, key kept" in docs/operations.md.
+// wipeNodes follows "Home lost" in docs/operations.md.
 func wipeNodes(nodes ...*Node) {
 	killNodes(nodes...)
 	for _, node := range nodes {

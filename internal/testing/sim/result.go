@@ -13,7 +13,24 @@ import (
 // Check names one property that a run asserts.
 type Check string
 
-// The checks. docs/simulator.md defines each.
+// The checks run on every event, on every honest node. Each fails if:
+//   - order: two nodes hold different commits at one height, final at a threshold above the attackers' weight.
+//   - retraction: a reported height falls at any threshold, or a reported block changes, across restarts too.
+//   - durability: a reported block is missing after a crash, or a node keeps running after a failed write.
+//   - double_signing: a validator sends two units with one era and sequence, or a node holds evidence against it.
+//   - single_signer: two homes sign with one key in one era, without an override or a wildcard lease.
+//   - freshness: a node with a correct clock is in service although it has lacked a final transfer for 10 s.
+//   - certificate, evidence: a client would reject one, a reported block has no proof or, above 33%, no
+//     certificate, or evidence is reported twice or lost.
+//   - summit_proof: a client would reject a released summit proof, or accept it or a forgery from it above the
+//     threshold that a naive computation on its units gives.
+//   - validity: a node accepts a shared-body confirmation that a naive evaluation of V1 to V4 rejects.
+//   - fork_bound: a node stores more than K * n forks of one validator.
+//   - isolation: a node without a quorum finalizes blocks, advances rounds, keeps writing, spins, or reports voting.
+//   - resumption, progress: phase 2 or phase 3 of the run fails.
+//   - honest_peer, peer_protocol: an honest peer is penalized, or a message is oversized or misaddressed.
+//   - halt, fatal_error, panic: a node stops without an injected cause.
+//   - fault_effect: a fault had no effect.
 const (
 	CheckOrder         Check = "order"
 	CheckRetraction    Check = "retraction"

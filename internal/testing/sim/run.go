@@ -1,6 +1,6 @@
 // Package sim runs whole networks of the production replica, block store and
 // catch-up code on a virtual clock, network and disk, and checks the promises
-// of docs/simulator.md on every event.
+// that result.go lists on every event.
 //
 // A run has three phases:
 //  1. Faults start and end on the scenario's schedule, under client load.
