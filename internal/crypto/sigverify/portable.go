@@ -17,8 +17,8 @@ import (
 const (
 	// maxPortableBatchSize bounds the working memory, about 1 KB per signature.
 	maxPortableBatchSize = 8192
-	// randomizerSize gives a batch with an invalid signature a probability of 2^-128 to pass.
-	randomizerSize = 16
+	// randomizerSize gives a batch with an invalid signature a probability of 2^-64 to pass.
+	randomizerSize = 8
 )
 
 var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}

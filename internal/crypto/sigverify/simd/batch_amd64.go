@@ -63,6 +63,7 @@ type termList struct {
 type workspace struct {
 	multiscalar
 	decompressor
+	missedPoints affineBatch
 	challengeHasher
 	terms     termList
 	encodings []*[32]byte
@@ -71,22 +72,27 @@ type workspace struct {
 	// ranges and tableScalars are the terms of a batch that uses a keyTable.
 	ranges       []termRange
 	tableScalars []halfScalar
-	// keySlots is an open-addressing table of indexes into sums; 0 means empty. Its
-	// hash has a secret seed, so chosen keys cannot lengthen the probes.
+	// keyHashes has the hash of each term of sums, and keyIndexes the index into sums of each check.
+	keyHashes  []uint64
+	keyIndexes []uint16
+	// missedTerms lists the terms without a valid hint.
+	missedTerms []int
+	// keySlots is an open-addressing table of indexes into sums; 0 means empty.
 	keySlots []uint16
-	keySeed  maphash.Seed
 	random   rand.ChaCha8
 	seed     [32]byte
 	longHash hash.Hash
 }
 
 var (
+	// keySeed is secret, so chosen keys can neither lengthen the probes of keySlots nor evict a chosen hint.
+	keySeed         = maphash.MakeSeed()
 	smallWorkspaces = sync.Pool{New: func() any { return newWorkspace() }}
 	largeWorkspaces = sync.Pool{New: func() any { return newWorkspace() }}
 )
 
 func newWorkspace() *workspace {
-	return &workspace{keySeed: maphash.MakeSeed(), longHash: sha512.New()}
+	return &workspace{longHash: sha512.New()}
 }
 
 func (w *workspace) setKernels(kernels *kernelSet) {
@@ -115,24 +121,22 @@ func verifyChecks(kernels *kernelSet, table *keyTable, checks []chain.SignatureC
 func (w *workspace) verifyBatch(table *keyTable, checks []chain.SignatureCheck) bool {
 	// The pool must not keep the caller's messages alive.
 	defer func() { clear(w.encodings) }()
-	return w.collectTerms(checks) && w.checkEquation(table)
-}
-
-// checkEquation reports whether the collected terms decompress and sum to a point of small order.
-func (w *workspace) checkEquation(table *keyTable) bool {
-	hasOnlyFixedKeys, encodings := w.findKeyRanges(table), w.encodings
-	if hasOnlyFixedKeys {
-		encodings = encodings[:w.terms.firstWide]
+	w.collectPoints(checks)
+	keyCount := len(w.sums)
+	if w.findKeyRanges(table) {
+		plan := chooseWindowPlan(2*keyCount, len(checks))
+		if !w.sumScalars(checks, plan) || !w.decompressAll(&w.terms.points, w.encodings[:len(checks)]) {
+			return false
+		}
+		w.sumTableTerms(plan)
+		return w.hasSmallOrder()
 	}
-	if !w.decompressAll(&w.terms.points, encodings) {
+	lowPlan := chooseWindowPlan(keyCount, len(checks))
+	if !w.sumScalars(checks, lowPlan) || !w.decompressTerms() {
 		return false
 	}
-	if hasOnlyFixedKeys {
-		w.sumTableTerms()
-	} else {
-		w.biasScalars(chooseWindowPlan(len(w.encodings)), chooseWindowPlan(len(w.sums)))
-		w.sumTerms(&w.terms)
-	}
+	w.biasKeyScalars(lowPlan, chooseWindowPlan(keyCount, 0))
+	w.sumTerms(&w.terms)
 	return w.hasSmallOrder()
 }
 
@@ -141,47 +145,55 @@ func resizeSlice[T any](slice []T, length int) []T {
 	return slices.Grow(slice, max(0, length-len(slice)))[:length]
 }
 
-// collectTerms fills encodings, sums and the scalars of the R points. It reports
-// whether every s is canonical.
-func (w *workspace) collectTerms(checks []chain.SignatureCheck) bool {
-	_, _ = cryptorand.Read(w.seed[:]) // crypto/rand.Read never returns an error.
-	w.random.Seed(w.seed)
+// collectPoints fills encodings, keyHashes and keyIndexes, and zeroes sums.
+func (w *workspace) collectPoints(checks []chain.SignatureCheck) {
 	w.terms.firstWide = len(checks)
-	w.terms.lowHalves = resizeSlice(w.terms.lowHalves, len(checks))
 	w.encodings = append(resizeSlice(w.encodings, len(checks)), negativeBasePoint)
-	w.sums = append(w.sums[:0], wideScalar{})
+	w.keyHashes = append(w.keyHashes[:0], 0)
+	w.keyIndexes = resizeSlice(w.keyIndexes, len(checks))
 	w.keySlots = resizeSlice(w.keySlots, 4<<bits.Len(uint(len(checks))))
 	clear(w.keySlots)
-	for index, check := range checks {
+	for index := range checks {
+		w.encodings[index], w.keyIndexes[index] = (*[32]byte)(checks[index].Signature[:32]), w.findKeyIndex(checks[index].Key)
+	}
+	w.sums = resizeSlice(w.sums, len(w.keyHashes))
+	clear(w.sums)
+}
+
+// findKeyIndex returns the index of key in sums, and adds its term if key is new.
+func (w *workspace) findKeyIndex(key *chain.PublicKey) uint16 {
+	keyHash := maphash.Bytes(keySeed, key[:])
+	for position := keyHash; ; position++ {
+		slot := &w.keySlots[position&uint64(len(w.keySlots)-1)]
+		if *slot == 0 {
+			*slot = uint16(len(w.keyHashes))
+			w.keyHashes, w.encodings = append(w.keyHashes, keyHash), append(w.encodings, (*[32]byte)(key))
+			return *slot
+		}
+		if *w.encodings[w.terms.firstWide+int(*slot)] == *key {
+			return *slot
+		}
+	}
+}
+
+// sumScalars draws the digits of the R points for plan, and fills sums. It reports whether every s is canonical.
+func (w *workspace) sumScalars(checks []chain.SignatureCheck, plan *windowPlan) bool {
+	_, _ = cryptorand.Read(w.seed[:]) // crypto/rand.Read never returns an error.
+	w.random.Seed(w.seed)
+	w.terms.lowHalves = resizeSlice(w.terms.lowHalves, len(checks))
+	for index := range checks {
 		if index%laneCount == 0 {
 			w.computeChallenges(checks[index:min(index+laneCount, len(checks))], w.longHash)
 		}
-		s := loadWords((*[32]byte)(check.Signature[32:]))
-		if !isCanonicalScalar(s) {
+		s := loadWords((*[32]byte)(checks[index].Signature[32:]))
+		if !isCanonicalScalar(&s) {
 			return false
 		}
-		// Two spare bits leave room for the bias.
-		randomizer := halfScalar{w.random.Uint64(), w.random.Uint64() >> 2}
-		w.encodings[index], w.terms.lowHalves[index] = (*[32]byte)(check.Signature[:32]), randomizer
-		w.sums[0].addRandomized(randomizer, s[:])
-		w.findKeySum(check.Key).addRandomized(randomizer, w.challenges[index%laneCount][:])
+		low, high := plan.drawRandomizer(&w.random, &w.terms.lowHalves[index])
+		w.sums[0].addRandomized(low, high, s[:])
+		w.sums[w.keyIndexes[index]].addRandomized(low, high, w.challenges[index%laneCount][:])
 	}
 	return true
-}
-
-// findKeySum returns the scalar of key's term, and adds the term if key is new.
-func (w *workspace) findKeySum(key *chain.PublicKey) *wideScalar {
-	for position := maphash.Bytes(w.keySeed, key[:]); ; position++ {
-		slot := &w.keySlots[position&uint64(len(w.keySlots)-1)]
-		if *slot == 0 {
-			*slot = uint16(len(w.sums))
-			w.sums, w.encodings = append(w.sums, wideScalar{}), append(w.encodings, (*[32]byte)(key))
-			return &w.sums[*slot]
-		}
-		if *w.encodings[w.terms.firstWide+int(*slot)] == *key {
-			return &w.sums[*slot]
-		}
-	}
 }
 
 // decompressAll resizes and fills points, and reports whether all encodings are on the curve.
@@ -196,20 +208,12 @@ func (d *decompressor) decompressAll(points *[]affineBatch, encodings []*[32]byt
 	return true
 }
 
-// biasScalars reduces the sums and adds the biases of the plans. A scalar is
-// below a quarter of its range, 2^128 or 2^256, and a bias below two-thirds, so
-// no sum overflows.
-func (w *workspace) biasScalars(lowPlan, highPlan *windowPlan) {
+// biasKeyScalars reduces the sums and adds the biases of the plans.
+func (w *workspace) biasKeyScalars(lowPlan, highPlan *windowPlan) {
 	terms := &w.terms
 	terms.lowPlan, terms.highPlan = lowPlan, highPlan
-	bias := [4]uint64{lowPlan.bias, lowPlan.bias, highPlan.bias, highPlan.bias}
 	terms.lowHalves, terms.highHalves = resizeSlice(terms.lowHalves, len(w.encodings)), resizeSlice(terms.highHalves, len(w.encodings))
-	for index, low := range terms.lowHalves {
-		scalar := [4]uint64{low[0], low[1]}
-		if index >= terms.firstWide {
-			scalar = w.sums[index-terms.firstWide].reduceScalar()
-		}
-		biased := addWords(scalar, bias)
-		terms.lowHalves[index], terms.highHalves[index] = halfScalar(biased[:2]), halfScalar(biased[2:])
+	for index := range w.sums {
+		w.sums[index].storeBiased(&terms.lowHalves[terms.firstWide+index], &terms.highHalves[terms.firstWide+index], lowPlan.bias, highPlan.bias)
 	}
 }

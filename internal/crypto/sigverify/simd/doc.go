@@ -7,14 +7,15 @@
 //
 //	[8]( sum [z]R + sum [z*k]A + [sum z*s](-B) ) = identity,  k = SHA-512(R, A, message)
 //
-// for fresh random 126-bit values z. A batch with an invalid signature passes with
-// probability at most 2^-126.
+// for fresh and secret values z, each uniform among at least 2^62. A batch with an invalid signature passes
+// with probability at most 2^-62. No offline search can raise that, since z does not depend on the input.
 //
 //  1. Hash eight signatures at a time (hash_amd64.go).
 //  2. Sum z*k per distinct key and z*s as plain integers, and reduce each sum once
 //     (scalar_amd64.go). Any representative modulo the group order will do, because
 //     the factor 8 removes the small-order components.
-//  3. Decompress 16 points at a time (field_amd64.go). Fixed keys come from a table (keytable_amd64.go).
+//  3. Decompress 16 points at a time (field_amd64.go). Fixed keys come from a table (keytable_amd64.go),
+//     and other recent keys need no square root (hints_amd64.go).
 //  4. Evaluate the sum with Pippenger's method, one window per lane (multiscalar_amd64.go).
 //
 // # Limb bounds

@@ -41,20 +41,23 @@ func loadWords(encoded *[32]byte) [4]uint64 {
 func newConstantBatch(value *big.Int) *fieldBatch {
 	batch, encoded := new(fieldBatch), encodeInteger(value)
 	for lane := range batchWidth {
-		batch.setLane(lane, encoded)
+		batch.setEncodedLane(lane, encoded)
 	}
 	return batch
 }
 
-// setLane stores the low 255 bits of encoded, which need not be below p.
-func (b *fieldBatch) setLane(lane int, encoded *[32]byte) {
-	const mask = 1<<limbBits - 1
-	words := loadWords(encoded)
-	b[0][lane] = words[0] & mask
-	b[1][lane] = (words[0]>>51 | words[1]<<13) & mask
-	b[2][lane] = (words[1]>>38 | words[2]<<26) & mask
-	b[3][lane] = (words[2]>>25 | words[3]<<39) & mask
-	b[4][lane] = words[3] >> 12 & mask
+// setLane stores the low 255 bits of four little-endian words, which need not be below p.
+func (b *fieldBatch) setLane(lane int, word0, word1, word2, word3 uint64) {
+	b[0][lane] = word0 & limbMask
+	b[1][lane] = (word0>>51 | word1<<13) & limbMask
+	b[2][lane] = (word1>>38 | word2<<26) & limbMask
+	b[3][lane] = (word2>>25 | word3<<39) & limbMask
+	b[4][lane] = word3 >> 12 & limbMask
+}
+
+func (b *fieldBatch) setEncodedLane(lane int, encoded *[32]byte) {
+	order := binary.LittleEndian
+	b.setLane(lane, order.Uint64(encoded[0:]), order.Uint64(encoded[8:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:]))
 }
 
 // decompressor holds the temporaries of point decompression, which a goroutine's
@@ -64,31 +67,17 @@ type decompressor struct {
 	kernelReference
 }
 
-// decompressPoints decodes up to 16 points and reports whether all are on the curve.
+// decompressPoints decodes up to 16 points and reports whether all are on the curve. It leaves their x in d.x.
 // As ZIP-215 requires, it accepts y >= p, and x = 0 with the sign bit set.
 func (d *decompressor) decompressPoints(out *affineBatch, encodings []*[32]byte) bool {
-	x, y, u, v, temporary := &d.x, &d.y, &d.u, &d.v, &d.temporary
-	lanes := len(encodings)
-	var signLanes uint16
-	for lane, encoded := range encodings {
-		y.setLane(lane, encoded)
-		signLanes |= uint16(encoded[31]>>7) << lane
-	}
-
-	// x^2 = u/v with u = y^2 - 1 and v = d*y^2 + 1, which is never zero.
-	d.kernels.squareBatch(temporary, y, 1, lanes)
-	subtractBatchAVX2(u, temporary, fieldOne)
-	d.kernels.multiplyBatch(v, temporary, curveD)
-	addBatchAVX2(v, v, fieldOne)
+	x, u, v, temporary := &d.x, &d.u, &d.v, &d.temporary
+	lanes, signLanes := len(encodings), d.loadEncodings(encodings)
 
 	// The candidate x = u * (uv)^((p-5)/8) has v*x^2 = u or -u exactly if u/v is a square.
 	d.kernels.multiplyBatch(&d.base, u, v)
 	d.raiseBase(lanes)
 	d.kernels.multiplyBatch(x, u, &d.power)
-	d.kernels.squareBatch(temporary, x, 1, lanes)
-	d.kernels.multiplyBatch(v, v, temporary)
-	subtractBatchAVX2(temporary, v, u)
-	rootLanes, _ := classifyBatchAVX2(temporary)
+	rootLanes := d.findRootLanes(lanes)
 	addBatchAVX2(temporary, v, u)
 	negatedLanes, _ := classifyBatchAVX2(temporary)
 	if bits.TrailingZeros16(^(rootLanes | negatedLanes)) < lanes {
@@ -96,6 +85,35 @@ func (d *decompressor) decompressPoints(out *affineBatch, encodings []*[32]byte)
 	}
 	d.kernels.multiplyBatch(temporary, x, sqrtOfMinusOne)
 	selectBatchAVX2(x, temporary, ^rootLanes)
+	d.storePoints(out, signLanes)
+	return true
+}
+
+// loadEncodings sets y, and u = y^2 - 1 and v = d*y^2 + 1, which is never zero. A point has x^2 = u/v.
+func (d *decompressor) loadEncodings(encodings []*[32]byte) (signLanes uint16) {
+	for lane, encoded := range encodings {
+		d.y.setEncodedLane(lane, encoded)
+		signLanes |= uint16(encoded[31]>>7) << lane
+	}
+	d.kernels.squareBatch(&d.temporary, &d.y, 1, len(encodings))
+	subtractBatchAVX2(&d.u, &d.temporary, fieldOne)
+	d.kernels.multiplyBatch(&d.v, &d.temporary, curveD)
+	addBatchAVX2(&d.v, &d.v, fieldOne)
+	return signLanes
+}
+
+// findRootLanes multiplies v by x^2, and returns the lanes in which that equals u. Those from lanes on are unspecified.
+func (d *decompressor) findRootLanes(lanes int) uint16 {
+	d.kernels.squareBatch(&d.temporary, &d.x, 1, lanes)
+	d.kernels.multiplyBatch(&d.v, &d.v, &d.temporary)
+	subtractBatchAVX2(&d.temporary, &d.v, &d.u)
+	rootLanes, _ := classifyBatchAVX2(&d.temporary)
+	return rootLanes
+}
+
+// storePoints gives x the signs of signLanes, and sets out to the points (x, y).
+func (d *decompressor) storePoints(out *affineBatch, signLanes uint16) {
+	x, y, temporary := &d.x, &d.y, &d.temporary
 	_, oddLanes := classifyBatchAVX2(x)
 	subtractBatchAVX2(temporary, fieldZero, x)
 	selectBatchAVX2(x, temporary, oddLanes^signLanes)
@@ -105,7 +123,6 @@ func (d *decompressor) decompressPoints(out *affineBatch, encodings []*[32]byte)
 	addBatchAVX2(&out.yPlusX, y, x)
 	d.kernels.multiplyBatch(&out.twoDXY, temporary, x)
 	subtractBatchAVX2(&out.negativeTwoDXY, fieldZero, &out.twoDXY)
-	return true
 }
 
 // raiseBase sets power to base^((p-5)/8) = base^(2^252 - 3).

@@ -8,6 +8,7 @@ package simd
 const (
 	limbCount = 5
 	limbBits  = 51
+	limbMask  = 1<<limbBits - 1
 	laneCount = 8
 	// batchWidth is two or four vectors, which hide each other's latency in a chain of squarings.
 	batchWidth = 2 * laneCount

@@ -273,11 +273,13 @@ func TestScalarArithmeticMatchesReference(t *testing.T) {
 		drawWords(random, randomizer[:])
 		drawWords(random, factor[:])
 		sum[len(sum)-1] >>= 1
-		expected := new(big.Int).Mul(toInteger(randomizer[:], 64), toInteger(factor[:], 64))
+		wordCount := 4 << random.IntN(2)
+		expected := new(big.Int).Mul(toInteger(randomizer[:], 64), toInteger(factor[:wordCount], 64))
 		expected.Add(expected, toInteger(sum[:], 64))
-		sum.addRandomized(randomizer, factor[:])
-		reduced := sum.reduceScalar()
-		actual := toInteger(reduced[:], 64)
+		sum.addRandomized(randomizer[0], randomizer[1], factor[:wordCount])
+		var low, high halfScalar
+		sum.storeBiased(&low, &high, 0, 0)
+		actual := toInteger(append(low[:], high[:]...), 64)
 		if actual.BitLen() > 254 || new(big.Int).Mod(actual, bigOrder).Cmp(expected.Mod(expected, bigOrder)) != 0 {
 			t.Fatalf("%x reduces to %x, expected %x modulo L", sum, actual, expected)
 		}
@@ -308,8 +310,9 @@ func TestChallengesMatchSHA512(t *testing.T) {
 
 func TestEveryWindowPlanMatchesReference(t *testing.T) {
 	runOnAllKernels(t, func(t *testing.T, kernels *kernelSet, random *rand.Rand) {
-		w := newTestWorkspace(kernels)
+		w, source := newTestWorkspace(kernels), rand.NewChaCha8([32]byte{})
 		for index := range 10 * len(windowPlans) * len(windowPlans) {
+			lowPlan, highPlan := windowPlans[index%len(windowPlans)], windowPlans[index/len(windowPlans)%len(windowPlans)]
 			termCount := 2 + random.IntN(40)
 			w.terms.firstWide = 1 + random.IntN(termCount-1)
 			w.encodings, w.sums, w.terms.lowHalves = nil, nil, nil
@@ -317,9 +320,8 @@ func TestEveryWindowPlanMatchesReference(t *testing.T) {
 			for term := range termCount {
 				var sum wideScalar
 				if term < w.terms.firstWide {
-					drawWords(random, sum[:2])
-					sum[1] >>= 2
-					w.terms.lowHalves = append(w.terms.lowHalves, halfScalar(sum[:2]))
+					w.terms.lowHalves = append(w.terms.lowHalves, halfScalar{})
+					sum[0], sum[1] = lowPlan.drawRandomizer(source, &w.terms.lowHalves[term])
 				} else {
 					drawWords(random, sum[:4])
 					w.sums = append(w.sums, sum)
@@ -337,7 +339,7 @@ func TestEveryWindowPlanMatchesReference(t *testing.T) {
 			if !w.decompressAll(&w.terms.points, w.encodings) {
 				t.Fatal("a point does not decompress")
 			}
-			w.biasScalars(windowPlans[index%len(windowPlans)], windowPlans[index/len(windowPlans)%len(windowPlans)])
+			w.biasKeyScalars(lowPlan, highPlan)
 			w.sumTerms(&w.terms)
 			x, y := getAffineCoordinates(expected)
 			actual := readSingle(t, &w.total)

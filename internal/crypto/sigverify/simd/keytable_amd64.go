@@ -72,21 +72,12 @@ func (w *workspace) findKeyRanges(table *keyTable) bool {
 	return true
 }
 
-// sumTableTerms is biasScalars and sumTerms for a batch whose keys findKeyRanges has found.
-func (w *workspace) sumTableTerms() {
-	randomizers := w.terms.lowHalves
-	plan := chooseWindowPlan(len(randomizers) + 2*len(w.sums))
-	bias := [4]uint64{plan.bias, plan.bias, plan.bias, plan.bias}
-	for index, randomizer := range randomizers {
-		biased := addWords([4]uint64{randomizer[0], randomizer[1]}, bias)
-		randomizers[index] = halfScalar(biased[:2])
-	}
+// sumTableTerms is biasKeyScalars and sumTerms for a batch whose keys findKeyRanges has found.
+func (w *workspace) sumTableTerms(plan *windowPlan) {
 	for index, keyRange := range w.ranges {
-		biased := addWords(w.sums[index].reduceScalar(), bias)
-		w.tableScalars[keyRange.first] = halfScalar(biased[:2])
-		w.tableScalars[keyRange.first+1] = halfScalar(biased[2:])
+		w.sums[index].storeBiased(&w.tableScalars[keyRange.first], &w.tableScalars[keyRange.first+1], plan.bias, plan.bias)
 	}
-	w.ranges = append(w.ranges, termRange{&w.terms.points[0], &randomizers[0], 0, len(randomizers)})
+	w.ranges = append(w.ranges, termRange{&w.terms.points[0], &w.terms.lowHalves[0], 0, w.terms.firstWide})
 	w.total = identityPoint
-	w.addHalves(plan, w.ranges...)
+	w.addHalves(plan, len(w.ranges)-1, w.ranges...)
 }

@@ -3,6 +3,8 @@
 package simd
 
 import (
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"unsafe"
 )
@@ -10,8 +12,8 @@ import (
 // The multi-scalar multiplication gives each lane its own bits of every scalar and
 // its own buckets, so lanes never conflict and a point is broadcast, not gathered.
 //
-//  1. A scalar is two halves of 128 bits; the scalars of the R points have no high half.
-//     Lane i owns bits 16i to 16i+15 of each half, and a windowPlan splits them into windows.
+//  1. A scalar is two halves of 128 bits. Lane i owns bits 16i to 16i+15 of each half, and a windowPlan splits
+//     them into windows. The scalar of an R point has digits only in the lowest windows of the low half.
 //  2. The plan's bias was added to each scalar, so every window holds a signed digit
 //     plus 2^(width-1), independently of its neighbors.
 //  3. For each window, accumulateTerms sorts all points into buckets, and running sums
@@ -21,6 +23,10 @@ import (
 const (
 	laneBits       = 16
 	maxWindowCount = laneBits / 2
+	// minRandomizerLaneBits gives a randomizer at least 64 random bits.
+	minRandomizerLaneBits = 8
+	// laneOnes has the lowest bit of each lane in a word.
+	laneOnes = 0x0001_0001_0001_0001
 )
 
 // windowPlan splits the 16 bits of a lane into windows of 2 to 8 bits.
@@ -30,6 +36,9 @@ type windowPlan struct {
 	// bias has the top bit of every window set. It is below 2/3 * 2^64.
 	bias        uint64
 	bucketCount int
+	// randomizerMask has the bits of the last randomizerWindowCount windows.
+	randomizerMask        uint64
+	randomizerWindowCount int
 }
 
 var (
@@ -58,16 +67,36 @@ func newWindowPlan(widths ...uint8) *windowPlan {
 			next.rowOffsets[value] = uint32(max(value-rowCount, rowCount-value)) * uint32(unsafe.Sizeof(bucketRow{}))
 		}
 		plan.windows = append(plan.windows, next)
-		plan.bias |= uint64(next.signBit) * 0x0001_0001_0001_0001
+		plan.bias |= uint64(next.signBit) * laneOnes
 		plan.bucketCount += rowCount
+		if shift < minRandomizerLaneBits {
+			plan.randomizerMask |= (1<<width - 1) << shift * laneOnes
+			plan.randomizerWindowCount++
+		}
 	}
 	return plan
 }
 
+// drawRandomizer returns the words of a value below 2^122, and stores its biased digits. They are uniform among
+// those whose value is not negative, which are over a quarter of all.
+func (p *windowPlan) drawRandomizer(random *rand.ChaCha8, digits *halfScalar) (low, high uint64) {
+	// A non-negative value has a non-negative top digit, so setting its sign bit only saves draws.
+	bias := p.bias & p.randomizerMask
+	topSignBit := uint64(1) << (bits.Len64(bias) - 1)
+	for borrow := uint64(1); borrow != 0; {
+		digits[0], digits[1] = random.Uint64()&p.randomizerMask, random.Uint64()&p.randomizerMask|topSignBit
+		low, borrow = bits.Sub64(digits[0], bias, 0)
+		high, borrow = bits.Sub64(digits[1], bias, borrow)
+	}
+	return low, high
+}
+
 // chooseWindowPlan minimizes the time, counted in field multiplications of eight lanes: 7 per term and
 // window, 17 per bucket after a window's first, and about 24 per window for Horner's rule.
-func chooseWindowPlan(termCount int) *windowPlan {
-	estimateCost := func(plan *windowPlan) int { return (7*termCount+24-17)*len(plan.windows) + 17*plan.bucketCount }
+func chooseWindowPlan(denseCount, randomizerCount int) *windowPlan {
+	estimateCost := func(plan *windowPlan) int {
+		return (7*denseCount+24-17)*len(plan.windows) + 7*randomizerCount*plan.randomizerWindowCount + 17*plan.bucketCount
+	}
 	return slices.MinFunc(windowPlans, func(a, b *windowPlan) int { return estimateCost(a) - estimateCost(b) })
 }
 
@@ -110,10 +139,14 @@ func (m *multiscalar) sumWindow(sum *pointVector, window *window, ranges []termR
 	}
 }
 
-// addHalves multiplies total by 2^128 and adds the terms of ranges.
-func (m *multiscalar) addHalves(plan *windowPlan, ranges ...termRange) {
+// addHalves multiplies total by 2^128 and adds the terms of ranges. Those from index denseCount on have the digits of randomizers.
+func (m *multiscalar) addHalves(plan *windowPlan, denseCount int, ranges ...termRange) {
 	for index := range plan.windows {
-		m.sumWindow(&m.windowSums[index], &plan.windows[index], ranges)
+		rangeCount := denseCount
+		if index >= len(plan.windows)-plan.randomizerWindowCount {
+			rangeCount = len(ranges)
+		}
+		m.sumWindow(&m.windowSums[index], &plan.windows[index], ranges[:rangeCount])
 	}
 	for lane := laneCount - 1; lane >= 0; lane-- {
 		for index := range plan.windows {
@@ -127,11 +160,12 @@ func (m *multiscalar) addHalves(plan *windowPlan, ranges ...termRange) {
 	}
 }
 
-// sumTerms sets total to the sum of all terms. Only the terms from index firstWide on have a high half.
+// sumTerms sets total to the sum of all terms.
 func (m *multiscalar) sumTerms(terms *termList) {
 	m.total = identityPoint
-	m.addHalves(terms.highPlan, termRange{&terms.points[0], &terms.highHalves[0], terms.firstWide, len(terms.highHalves)})
-	m.addHalves(terms.lowPlan, termRange{&terms.points[0], &terms.lowHalves[0], 0, len(terms.lowHalves)})
+	points, lowHalves, termCount := &terms.points[0], &terms.lowHalves[0], len(terms.lowHalves)
+	m.addHalves(terms.highPlan, 1, termRange{points, &terms.highHalves[0], terms.firstWide, termCount})
+	m.addHalves(terms.lowPlan, 1, termRange{points, lowHalves, terms.firstWide, termCount}, termRange{points, lowHalves, 0, terms.firstWide})
 }
 
 // hasSmallOrder reports whether 8 times total is the identity: Y-X = Y+X = Z != 0.

@@ -1,0 +1,99 @@
+//go:build !purego
+
+package simd
+
+import (
+	"math/bits"
+	"sync/atomic"
+)
+
+// hintCount keeps the hints at 4 MiB. Three in four transfers of a million Zipf-distributed senders find theirs.
+const hintCount = 1 << 17
+
+// hints holds the x coordinates of recently used keys, by the hash of the key. A hint counts only if it satisfies the curve
+// equation with the key's y, which costs a twentieth of a square root. So the table needs no tags and no lock: a hint of another
+// key, or a torn one, is a miss.
+var hints [hintCount]hint
+
+// hint is the little-endian words of a coordinate.
+type hint [4]atomic.Uint64
+
+// storeLane carries the limbs of a lane into words. It drops bit 255, which one value in 2^33 has.
+func (h *hint) storeLane(batch *fieldBatch, lane int) {
+	limb0 := batch[0][lane]
+	limb1 := batch[1][lane] + limb0>>limbBits
+	limb2 := batch[2][lane] + limb1>>limbBits
+	limb3 := batch[3][lane] + limb2>>limbBits
+	limb4 := batch[4][lane] + limb3>>limbBits
+	h[0].Store(limb0&limbMask | limb1<<51)
+	h[1].Store(limb1&limbMask>>13 | limb2<<38)
+	h[2].Store(limb2&limbMask>>26 | limb3<<25)
+	h[3].Store(limb3&limbMask>>39 | limb4<<12)
+}
+
+func (b *affineBatch) copyLane(lane int, source *affineBatch, sourceLane int) {
+	for limb := range limbCount {
+		b.yMinusX[limb][lane], b.yPlusX[limb][lane] = source.yMinusX[limb][sourceLane], source.yPlusX[limb][sourceLane]
+		b.twoDXY[limb][lane], b.negativeTwoDXY[limb][lane] = source.twoDXY[limb][sourceLane], source.negativeTwoDXY[limb][sourceLane]
+	}
+}
+
+// decompressTerms is decompressAll for all encodings, with hints for the keys.
+func (w *workspace) decompressTerms() bool {
+	// The R points that do not fill a batch share the square roots of the missed keys.
+	firstHinted := w.terms.firstWide / batchWidth * batchWidth
+	if !w.decompressAll(&w.terms.points, w.encodings[:firstHinted]) {
+		return false
+	}
+	w.terms.points = resizeSlice(w.terms.points, (len(w.encodings)+batchWidth-1)/batchWidth)
+	w.missedTerms = w.missedTerms[:0]
+	for first := firstHinted; first < len(w.encodings); first += batchWidth {
+		w.applyHints(first, min(batchWidth, len(w.encodings)-first))
+	}
+	for missed := w.missedTerms; len(missed) != 0; {
+		count := min(batchWidth, len(missed))
+		if !w.decompressMissed(missed[:count]) {
+			return false
+		}
+		missed = missed[count:]
+	}
+	return true
+}
+
+// getHint requires the term of a key.
+func (w *workspace) getHint(term int) *hint {
+	return &hints[w.keyHashes[term-w.terms.firstWide]>>32%hintCount]
+}
+
+// applyHints decompresses count terms of one batch, apart from those that it appends to missedTerms.
+func (w *workspace) applyHints(first, count int) {
+	// These loads are independent, so their cache misses overlap.
+	for lane := max(0, w.terms.firstWide-first); lane < count; lane++ {
+		x := w.getHint(first + lane)
+		w.x.setLane(lane, x[0].Load(), x[1].Load(), x[2].Load(), x[3].Load())
+	}
+	signLanes := w.loadEncodings(w.encodings[first:][:count])
+	missedLanes := ^w.findRootLanes(count) & (1<<count - 1)
+	w.storePoints(&w.terms.points[first/batchWidth], signLanes)
+	for ; missedLanes != 0; missedLanes &= missedLanes - 1 {
+		w.missedTerms = append(w.missedTerms, first+bits.TrailingZeros16(missedLanes))
+	}
+}
+
+// decompressMissed takes up to 16 terms, stores the hints of their keys, and reports whether all are on the curve.
+func (w *workspace) decompressMissed(terms []int) bool {
+	var encodings [batchWidth]*[32]byte
+	for lane, term := range terms {
+		encodings[lane] = w.encodings[term]
+	}
+	if !w.decompressPoints(&w.missedPoints, encodings[:len(terms)]) {
+		return false
+	}
+	for lane, term := range terms {
+		w.terms.points[term/batchWidth].copyLane(term%batchWidth, &w.missedPoints, lane)
+		if term >= w.terms.firstWide {
+			w.getHint(term).storeLane(&w.x, lane)
+		}
+	}
+	return true
+}
