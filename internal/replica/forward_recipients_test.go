@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -87,6 +88,55 @@ func TestObserverForwardsToItsOnlyValidatorWithAQuorum(t *testing.T) {
 	for peer, byteCount := range observer.forwardedBytes {
 		if (byteCount != 0) != (peer == int(currentPeer)) {
 			t.Fatalf("forwarded bytes are %v, expected some for validator %d only", observer.forwardedBytes, currentPeer)
+		}
+	}
+}
+
+// newBackedOffObserver returns an observer whose entry has just been acknowledged, and is not repeated for maxRepeatDelay.
+func newBackedOffObserver(t *testing.T) *stalledObserver {
+	observer := newStalledObserver(t, 1)
+	observer.runUntil(t, 20*time.Second, acceptBatch)
+	for observer.forwardedBytes = [4]int{}; observer.forwardedBytes == [4]int{}; {
+		observer.runUntil(t, observer.replica.now+12*time.Millisecond, acceptBatch)
+	}
+	observer.forwardedBytes = [4]int{}
+	return observer
+}
+
+func acceptBatch(size int) []byte { return encodeForwardReceipt(size) }
+
+func TestEntryIsSentAgainAfterItsRecipientRestarts(t *testing.T) {
+	observer := newBackedOffObserver(t)
+	if byteCount := observer.runUntil(t, observer.replica.now+maxRepeatDelay/2, acceptBatch); byteCount != 0 {
+		t.Fatalf("%d bytes were forwarded before the restart, expected none", byteCount)
+	}
+	observer.generation++
+	if byteCount := observer.runUntil(t, observer.replica.now+10*observerForwardInterval, acceptBatch); byteCount/stalledEntryBytes != 1 {
+		t.Errorf("%d bytes were forwarded after the restart, expected one entry", byteCount)
+	}
+}
+
+func TestEntryWithoutAReceiptGoesToAnotherValidator(t *testing.T) {
+	observer := newBackedOffObserver(t)
+	for observer.runUntil(t, observer.replica.now+12*time.Millisecond, nil) == 0 {
+	}
+	silentPeer := observer.replica.forwards.preferredPeer
+	observer.forwardedBytes = [4]int{}
+	byteCount := observer.runUntil(t, observer.replica.now+receiptTimeout+3*observerForwardInterval, nil)
+	if byteCount/stalledEntryBytes != 1 || observer.forwardedBytes[silentPeer] != 0 {
+		t.Errorf("forwarded bytes are %v, expected one entry for another validator than %d", observer.forwardedBytes, silentPeer)
+	}
+}
+
+func TestStandbyInServiceTakesTheEntriesOfAnObserver(t *testing.T) {
+	for _, isInService := range []bool{false, true} {
+		f := newStartupFixture(t, true)
+		f.setStandbyMode(true)
+		f.reads.isInService.Store(isInService)
+		forward := wire.Encode(fixtureEra, &wire.Forward{Entries: testkit.NewPayload("entry").GetBytes()})
+		testutil.RequireNoError(t, f.HandleMessage(f.now, transport.FirstObserverID, forward))
+		if hasReceipt := f.getHost().sent[kindForwardReceipt] != nil; hasReceipt != isInService || f.config.Application.HasPending() != isInService {
+			t.Errorf("isInService %t: hasReceipt is %t, and HasPending %t", isInService, hasReceipt, f.config.Application.HasPending())
 		}
 	}
 }

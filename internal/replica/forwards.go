@@ -46,8 +46,9 @@ const (
 //
 //  1. sends each entry once, to its preferred validator, or to another if that connection has no space;
 //  2. sends an entry again if a receipt says that the validator lacked space;
-//  3. sends an entry again, and changes the preferred validator, if it stays unexecuted;
-//  4. avoids the validators that are catching up or lack a quorum, while it has another.
+//  3. sends an entry again, and changes the preferred validator, if it gets no receipt or stays unexecuted;
+//  4. avoids the validators that are catching up or lack a quorum, while it has another;
+//  5. sends an entry again if its recipient becomes one of those, or the connection ends, since a restart empties a pool.
 type forwardState struct {
 	nextAt time.Duration
 	// preferredPeer has been the first recipient since preferredAt.
@@ -76,7 +77,10 @@ type sentEntry struct {
 	firstSentAt, repeatAt, repeatDelay time.Duration
 	// seenAt is the time of the last search that found the entry in the pool.
 	seenAt time.Duration
-	isDue  bool
+	// recipient got the entry last, over the connection with that generation.
+	recipient  chain.ValidatorIndex
+	generation uint64
+	isDue      bool
 }
 
 type sentBatch struct {
@@ -136,14 +140,14 @@ func (r *Replica) forwardDueEntries() {
 	if r.forwards.recentForwards == nil {
 		r.forwards.recentForwards, r.forwards.slowUntil = map[chain.ValidatorIndex]decayingByteCount{}, map[chain.ValidatorIndex]time.Duration{}
 	}
-	r.forwards.unacknowledged = slices.DeleteFunc(r.forwards.unacknowledged, r.hasBatchExpired)
 	peers := r.listRecipients()
 	if len(peers) == 0 {
 		return
 	}
 	peers = r.excludePeersOutOfService(peers)
 	index := slices.Index(peers, r.forwards.preferredPeer)
-	mustChange := r.markOverdueEntries() && r.now >= r.forwards.preferredAt+minRepeatDelay
+	lacksReceipt, hasOverdue := r.expireBatches(), r.markDueEntries(peers)
+	mustChange := (lacksReceipt || hasOverdue) && r.now >= r.forwards.preferredAt+minRepeatDelay
 	if index < 0 || r.forwards.preferredAt == 0 {
 		index, r.forwards.preferredAt = 0, r.now
 	} else if mustChange {
@@ -159,7 +163,7 @@ func (r *Replica) forwardDueEntries() {
 }
 
 // excludePeersOutOfService returns an observer's peers without those that are catching up or lack a
-// quorum, unless all do. If the result lacks the preferred validator, all sent entries become due.
+// quorum, unless all do.
 func (r *Replica) excludePeersOutOfService(peers []chain.ValidatorIndex) []chain.ValidatorIndex {
 	if !r.isFollower() {
 		return peers
@@ -167,29 +171,28 @@ func (r *Replica) excludePeersOutOfService(peers []chain.ValidatorIndex) []chain
 	usablePeers := slices.DeleteFunc(slices.Clone(peers), func(peer chain.ValidatorIndex) bool {
 		return r.catchUp.IsPeerOutOfService(transport.PeerID(peer))
 	})
-	if len(usablePeers) == 0 || len(usablePeers) == len(peers) {
+	if len(usablePeers) == 0 {
 		return peers
-	}
-	if !slices.Contains(usablePeers, r.forwards.preferredPeer) {
-		for _, sent := range r.forwards.sentEntries {
-			sent.isDue = true
-		}
 	}
 	return usablePeers
 }
 
-// markOverdueEntries forgets the entries that have left the pool, and reports whether any other has reached its repeatAt.
-func (r *Replica) markOverdueEntries() (hasOverdue bool) {
+// markDueEntries forgets the entries that have left the pool, and marks those that have reached their repeatAt or
+// were not sent over a current connection to one of peers. It reports whether there is one of the first kind.
+func (r *Replica) markDueEntries(peers []chain.ValidatorIndex) (hasOverdue bool) {
 	if len(r.forwards.sentEntries) == 0 {
 		r.forwards.sentEntries = map[chain.Hash]*sentEntry{}
 		return false
 	}
+	generations := make(map[chain.ValidatorIndex]uint64, len(peers))
+	for _, peer := range peers {
+		generations[peer] = r.config.Connections.GetConnectionGeneration(transport.PeerID(peer))
+	}
 	r.config.Application.CollectSelected(0, func(id chain.Hash) bool {
 		if sent := r.forwards.sentEntries[id]; sent != nil {
-			sent.seenAt = r.now
-			if r.now >= sent.repeatAt {
-				sent.isDue, hasOverdue = true, true
-			}
+			generation, isUsable := generations[sent.recipient]
+			sent.seenAt, hasOverdue = r.now, hasOverdue || r.now >= sent.repeatAt
+			sent.isDue = sent.isDue || r.now >= sent.repeatAt || !isUsable || generation != sent.generation
 		}
 		return false
 	})
@@ -209,6 +212,23 @@ func (r *Replica) forgetEntries(hasLeft func(*sentEntry) bool) {
 	if count != 0 {
 		r.forwards.meanWait += (totalWait/count - r.forwards.meanWait) / 8
 	}
+}
+
+// expireBatches marks the entries of the batches that have got no receipt in time,
+// and reports whether such a batch went to the preferred validator.
+func (r *Replica) expireBatches() (lacksReceipt bool) {
+	r.forwards.unacknowledged = slices.DeleteFunc(r.forwards.unacknowledged, func(batch sentBatch) bool {
+		if !r.hasBatchExpired(batch) {
+			return false
+		}
+		for _, id := range batch.ids {
+			if sent := r.forwards.sentEntries[id]; sent != nil && sent.recipient == batch.peer {
+				sent.isDue, lacksReceipt = true, lacksReceipt || batch.peer == r.forwards.preferredPeer
+			}
+		}
+		return true
+	})
+	return lacksReceipt
 }
 
 func (r *Replica) hasBatchExpired(batch sentBatch) bool {
@@ -259,12 +279,14 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 	if len(ids) == 0 {
 		return true
 	}
+	generation := r.config.Connections.GetConnectionGeneration(transport.PeerID(peer))
 	for _, id := range ids {
 		sent := r.forwards.sentEntries[id]
 		if sent == nil {
 			sent = &sentEntry{firstSentAt: r.now, repeatDelay: r.forwards.meanWait}
 			r.forwards.sentEntries[id] = sent
 		}
+		sent.recipient, sent.generation = peer, generation
 		// A refusal does not postpone the change of the validator.
 		if sent.isDue = false; r.now >= sent.repeatAt {
 			sent.repeatDelay = min(max(2*sent.repeatDelay, minRepeatDelay), maxRepeatDelay)
@@ -281,7 +303,8 @@ func (r *Replica) sendDueEntries(peer chain.ValidatorIndex) (isComplete bool) {
 	return len(entries) < maxBytes/2
 }
 
-// admitForwardedEntries treats entries as client submissions. It drops them, without a receipt, unless the core runs.
+// admitForwardedEntries treats entries as client submissions. It drops them, without a receipt,
+// unless the core runs or the node is an observer or standby in service.
 func (r *Replica) admitForwardedEntries(peer transport.PeerID, entries []byte) {
 	pool, peers := r.config.Application, r.config.Transport
 	// While the batch waits, its sender may be penalized, and another observer may take the slot.
@@ -304,7 +327,7 @@ func (r *Replica) admitForwardedEntries(peer transport.PeerID, entries []byte) {
 			peers.Penalize(peer, err)
 		}
 	}
-	if r.isRunning || !r.isValidator && r.reads.isInService.Load() {
+	if r.isRunning || r.isFollower() && r.reads.isInService.Load() {
 		r.config.QueueObserverWork(len(entries), admitBatch)
 	}
 }

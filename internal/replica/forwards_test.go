@@ -64,7 +64,6 @@ func (o *stalledObserver) runUntil(t *testing.T, end time.Duration, encodeReceip
 func TestObserverDoesNotFloodItsLinksInAStall(t *testing.T) {
 	const entryCount, seconds = 500, 10
 	const pendingBytes = entryCount * stalledEntryBytes
-	acceptBatch := func(size int) []byte { return encodeForwardReceipt(size) }
 	observer := newStalledObserver(t, entryCount)
 	if byteCount := observer.runUntil(t, 200*time.Millisecond, acceptBatch); byteCount < pendingBytes || byteCount > pendingBytes*11/10 {
 		t.Errorf("%d bytes were forwarded at first, expected about %d", byteCount, pendingBytes)
