@@ -139,8 +139,13 @@ func (c *Client) handleBackfill(received *response) error {
 		Store: c.config.Store, VerifyOutcomes: c.config.Executor.VerifyOutcomes,
 	}}
 	err := batch.addResponse(received)
+	gap, _ := c.config.Store.ListGaps().FindNext(received.height)
 	if err == nil {
 		err = batch.storeBlocks()
+	}
+	// An archive reports its progress in its metrics.
+	if err == nil && !c.config.Store.IsArchive() {
+		c.config.Logger.Info("fetched blocks of a gap, which prove those before it", "gap_start", gap.First, "last_height", received.height)
 	}
 	if errors.Is(err, blockstore.ErrNoGap) || errors.Is(err, blockstore.ErrPruned) {
 		// The gap has changed since the request.

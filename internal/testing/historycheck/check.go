@@ -437,12 +437,26 @@ func (k *Checker) holdsBlockLater(call *Call, height uint64) bool {
 	return false
 }
 
-// checkAbsentBlock checks a response that claims that the node lacks height. Only an archive fills a gap.
+// isFirstFetchedLater reports whether the node has fetched height after the start of call, and had not listed it before.
+func (k *Checker) isFirstFetchedLater(call *Call, height uint64) bool {
+	isFetched := slices.ContainsFunc(k.eventsByNode[call.Node], func(event Event) bool {
+		var first, last uint64
+		_, err := fmt.Sscan(event.Detail, &first, &last)
+		return event.Action == "backfill" && err == nil && event.Time >= call.Start && first <= height && height <= last
+	})
+	return isFetched && !slices.ContainsFunc(k.Calls, func(earlier *Call) bool {
+		return earlier.Node == call.Node && earlier.End < call.Start && containsHeight(listStoredRanges(earlier), height) &&
+			!k.hasEvent(call.Node, "data_loss", earlier.Start, call.End)
+	})
+}
+
+// checkAbsentBlock checks a response that claims that the node lacks height. An archive fills every gap, and
+// another node the start of a gap, for the proof of the blocks before it.
 func (k *Checker) checkAbsentBlock(call *Call, height uint64, rule string) {
 	if k.Nodes[call.Node].IsArchive {
 		rule = "note-archive-" + rule
 	}
-	k.expect(!k.holdsBlockLater(call, height), rule, call, "height %d is reported as absent, but is stored later: %s", height, call.Response.Message)
+	k.expect(!k.holdsBlockLater(call, height) || k.isFirstFetchedLater(call, height), rule, call, "height %d is reported as absent, but is stored later: %s", height, call.Response.Message)
 }
 
 func (k *Checker) checkPruned(call *Call, height uint64) {

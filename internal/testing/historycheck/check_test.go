@@ -138,3 +138,33 @@ func TestCheckerRejectsWrongHistories(t *testing.T) {
 		}
 	}
 }
+
+func TestPrunedBlockMayBeStoredLaterOnlyAfterItsFirstFetch(t *testing.T) {
+	const rule = "pruned-but-stored ReadBlocks"
+	for name, test := range map[string]struct {
+		fetch                  Event
+		wasServed, isViolation bool
+	}{
+		"fetched after the call":  {fetch: Event{Time: 11 * time.Second, Detail: "1 1"}},
+		"fetched before the call": {fetch: Event{Time: 9 * time.Second, Detail: "1 1"}, isViolation: true},
+		"other heights fetched":   {fetch: Event{Time: 11 * time.Second, Detail: "2 3"}, isViolation: true},
+		"served before the call":  {fetch: Event{Time: 11 * time.Second, Detail: "1 1"}, wasServed: true, isViolation: true},
+	} {
+		record := buildPaymentRecord()
+		test.fetch.Node, test.fetch.Action = 1, "backfill"
+		if test.wasServed {
+			test.fetch.Node = 0
+		}
+		record.Events = append(record.Events, test.fetch)
+		record.Calls = append(record.Calls, &Call{
+			Node: test.fetch.Node, Method: "ReadBlocks", Start: 10 * time.Second, End: 10 * time.Second, HTTPStatus: 400, Request: Request{Range: &BlockRange{FromHeight: 1}},
+			Response: Response{Code: "out_of_range", Message: "pruned: after the missing blocks, the earliest height on this node is 2"},
+		}, &Call{
+			Node: test.fetch.Node, Method: "GetProof", Start: 12 * time.Second, End: 12 * time.Second, HTTPStatus: 404,
+			Response: Response{Code: "not_found", Message: "not found; the heights searched are 1 to 1"},
+		})
+		if rules := checkRecord(record).listFailedRules(); slices.Contains(rules, rule) != test.isViolation {
+			t.Errorf("%s: the violated rules are %v, expected isViolation %t", name, rules, test.isViolation)
+		}
+	}
+}

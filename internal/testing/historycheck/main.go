@@ -110,6 +110,7 @@ func runScenario(options Options) (exitCode int) {
 				node.recordAction("penalty", match[0])
 			}
 		}
+		node.recordBackfills(string(content))
 		if c.topology.HasLoopDevices {
 			node.unmountImage()
 		}
@@ -120,6 +121,19 @@ func runScenario(options Options) (exitCode int) {
 	}
 	writeRecord(c.getPath("record.json.gz"), &c.record)
 	return reportResult(checkRecord(&c.record), scenario.rulePattern)
+}
+
+var backfillPattern = regexp.MustCompile(`(?m)^time=(\S+) level=INFO msg="fetched blocks of a gap[^"]*" gap_start=(\d+) last_height=(\d+)`)
+
+// recordBackfills adds an event, with the first and the last height, for each part of a gap that the node has filled.
+func (n *Node) recordBackfills(log string) {
+	for _, match := range backfillPattern.FindAllStringSubmatch(log, -1) {
+		loggedAt, err := time.Parse(time.RFC3339, match[1])
+		requireSuccess(err)
+		// The log truncates times to milliseconds.
+		event := Event{Time: loggedAt.Sub(n.cluster.startTime) + time.Millisecond, Node: n.index, Action: "backfill", Detail: match[2] + " " + match[3]}
+		n.cluster.record.Events = append(n.cluster.record.Events, event)
+	}
 }
 
 func reportResult(checker *Checker, rulePattern string) (exitCode int) {

@@ -358,6 +358,41 @@ func runProofBeforeGap(c *Cluster) {
 	}
 }
 
+// runLateBackfill reads the first height of a gap while the only validator that has it is paused, and again once the node has fetched it.
+func runLateBackfill(c *Cluster) {
+	c.startNetwork(Topology{Nodes: buildEqualNodes(7), EraRounds: 32, SnapshotInterval: 32, HasLoopDevices: true})
+	node, source := c.nodes[5], c.nodes[6]
+	c.load.startSteadyLoad(c.nodes[0], 100)
+	time.Sleep(time.Second)
+	node.finalizeTransfer(0)
+	cutPower(node)
+	time.Sleep(8 * time.Second)
+	for _, peer := range c.nodes[:5] {
+		peer.removeData("blocks")
+		startNodes(peer)
+		c.waitUntilReady(30*time.Second, peer)
+	}
+	pauseNodes(source)
+	time.Sleep(4 * time.Second)
+	startNodes(node)
+	c.waitUntilReady(30*time.Second, node)
+	listRanges := func() [][2]uint64 {
+		return listStoredRanges(node.callMethod("GetProof", Request{ID: strings.Repeat("01", 32), TimeoutMs: 300}))
+	}
+	ranges := listRanges()
+	if len(ranges) < 2 {
+		requireSuccess(fmt.Errorf("the stored heights are %v, expected a gap", ranges))
+	}
+	height := ranges[0][1] + 1
+	isServed := func() bool {
+		return node.callMethod("ReadBlocks", Request{Range: &BlockRange{FromHeight: height, ToHeight: height}}).isSuccess()
+	}
+	resumeNodes(source)
+	if isServed() || !waitUntil(time.Minute, func() bool { return isServed() && containsHeight(listRanges(), height) }) {
+		requireSuccess(fmt.Errorf("the node has not fetched height %d after the first read; it had %v", height, ranges))
+	}
+}
+
 // runReaderAfterReturn stops a quarter of the validators for 600 blocks, and starts them together.
 func runReaderAfterReturn(c *Cluster) {
 	count := cmp.Or(c.options.validatorCount, 12)

@@ -42,6 +42,7 @@ var scenarios = map[string]Scenario{
 	"reader-after-return":    {runReaderAfterReturn, safetyRules},
 	"page-before-gap":        {runPageBeforeGap, safetyRules},
 	"proof-before-gap":       {runProofBeforeGap, safetyRules},
+	"late-backfill":          {runLateBackfill, safetyRules + "|^pruned"},
 	"archive-alone":          {runArchiveAlone, safetyRules},
 	"archive-power-loss":     {runArchivePowerLoss, safetyRules},
 	"empty-history":          {runEmptyHistory, safetyRules},
