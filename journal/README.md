@@ -186,6 +186,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The log of a validator that only followed the chain grew without bound](bugs/follower-log-grew.md)
 - [Formatting a key printed its seed](bugs/formatted-seed.md)
 - [A restarted node refused a transfer that a peer had forwarded first](bugs/forwarded-then-submitted.md)
+- [A ready observer held a transfer for over 15 s](bugs/observer-forwards-to-a-standby.md)
 - [Forwards flooded a slow uplink](bugs/forwards-on-a-slow-uplink.md)
 - [A suspended attacker framed no relays](bugs/framed-relays-without-a-turn.md)
 - [After a full disk, a lower cap did not help](bugs/full-disk-start.md)

@@ -59,3 +59,6 @@ Builds in which the client's timers of up to 2 s fire after 2 ms or less reprodu
 | `TestBusyClientRequestsTheNextProofAhead` | prefetch timeout | It sets `prefetchTimeout`. |
 | `TestUnresponsiveNodeDoesNotExhaustTheAccountDeadline` | straggler timeout | The stale node responds only after the blocked node has a call. |
 | `TestFalseHeightDoesNotExhaustTheDefaultTimeout` | straggler timeout | The honest node reports new blocks only after the lying node has a proof request. |
+
+The history checker's rules `pruned-but-stored` and `pruned-result` now excuse a height that the node [first fetched after the call](../bugs/observer-forwards-to-a-standby.md).
+`TestPrunedBlockMayBeStoredLaterOnlyAfterItsFirstFetch` requires a violation in each other case.
