@@ -114,7 +114,7 @@ func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, e
 	if err != nil {
 		return Account{}, err
 	}
-	reader := &Client{Inspector: i, network: history.GetGenesis(), epochs: newEpochTracker(history, exported.Anchor), verifier: history.GetVerifier(), commits: newCommitCache()}
+	reader := &Client{Inspector: i, network: history.GetGenesis(), epochs: newEpochTracker(history, exported.Anchor), verifier: history.GetVerifier(), commits: new(commitCache)}
 	return reader.GetAccount(ctx, address)
 }
 

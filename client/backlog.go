@@ -1,10 +1,8 @@
 package client
 
 import (
-	"container/heap"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -25,6 +23,11 @@ const (
 	probeGrowthFactor = 8
 	// expiringWindow limits a node's attempts of expiring transfers, because it refuses no expired one.
 	expiringWindow = 1024
+	// The network is overloaded while overloadedFraction of about the last overloadSampleCount
+	// responses say so, and for blockedDuration after no node had space for the backlog.
+	overloadedFraction  = 0.25
+	overloadSampleCount = 1024
+	blockedDuration     = 500 * time.Millisecond
 )
 
 // nodeWindow limits the open attempts at one node. The submitter's mutex guards it.
@@ -42,10 +45,6 @@ func (w *nodeWindow) countAttempt(counted *attempt, change int) {
 	if counted.isExpiring {
 		w.expiringCount += change
 	}
-}
-
-func (w *nodeWindow) recordRefusal(now time.Time, retryDelay time.Duration) {
-	w.refusedAt, w.heldCount, w.retryDelay = now, w.attemptCount, retryDelay
 }
 
 func (w *nodeWindow) recordResult() {
@@ -66,72 +65,68 @@ func (w *nodeWindow) hasSpace(next *submission, now time.Time) bool {
 	return float64(w.attemptCount+1-w.heldCount) <= float64(1+w.heldCount/probeDivisor)*growth
 }
 
-// submissionHeap implements heap.Interface with the oldest submission first, and the expiring ones last.
-type submissionHeap []*submission
+func (s *submitter) isOverloaded(now time.Time) bool {
+	return s.overloadLevel > overloadedFraction || now.Sub(s.blockedAt) < blockedDuration
+}
 
-func (h submissionHeap) Len() int         { return len(h) }
-func (h submissionHeap) Swap(i, j int)    { h[i], h[j] = h[j], h[i] }
-func (h *submissionHeap) Push(pushed any) { *h = append(*h, pushed.(*submission)) }
+// recordOverload counts a refusal for lack of capacity, against the network and against the node.
+func (s *submitter) recordOverload(target *node, retryAfter time.Duration) {
+	s.overloadLevel += (1 - s.overloadLevel) / overloadSampleCount
+	target.refusedAt, target.heldCount = time.Now(), target.attemptCount
+	target.retryDelay = max(s.retryDelay, min(retryAfter, maxRetryAfter), s.hedging.median/2)
+	target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
+}
 
-func (h submissionHeap) Less(i, j int) bool {
-	if h[i].isExpiring != h[j].isExpiring {
-		return h[j].isExpiring
+func (s *submitter) moveToBacklog(waiting *submission) {
+	key := waiting.sequence
+	if waiting.isExpiring {
+		key += math.MaxInt64 / 2
 	}
-	return h[i].sequence < h[j].sequence
+	waiting.entry, waiting.suspect = nil, nil
+	s.backlog.moveSubmission(waiting, key)
 }
 
-func (h *submissionHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = slices.Delete(*h, len(*h)-1, len(*h))
-	return last
-}
-
-// sendBacklog sends the oldest waiting submissions while a node has space. Those of a route with a pending retry wait for that.
-func (s *submitter) sendBacklog() {
-	for now := time.Now(); len(s.backlog) > 0; {
-		next := s.backlog[0]
-		switch current := next.route; {
-		case current == nil:
-		case !next.isExpiring && s.isOverloaded(now) && next.transfer.GetExpiryTime().Before(s.blockTime.Add(2*s.hedging.delay)):
+// sendBacklog sends the oldest waiting submissions while a node has space.
+func (s *submitter) sendBacklog(now time.Time) {
+	for next := s.backlog.findFirst(math.MaxInt64); next != nil; next = s.backlog.findFirst(math.MaxInt64) {
+		if !next.isExpiring && s.isOverloaded(now) && next.transfer.GetExpiryTime().Before(s.blockTime.Add(2*s.hedging.delay)) {
 			next.isExpiring = true
-			heap.Fix(&s.backlog, 0)
+			s.moveToBacklog(next)
 			continue
-		case current.retry.isPending():
-			current.postponed = append(current.postponed, next)
-		case !s.findSpace(next, now):
-			s.blockedAt = now
-			s.armQueueTimer()
-			return
-		default:
-			if next.sendCount > 0 {
-				s.stats.ResentCount++
-			}
-			next.isWaiting = false
-			s.sendToEntry(next)
-			s.scheduleRoute(current)
 		}
-		heap.Pop(&s.backlog)
+		target, isFirstSend := s.findSpace(next, now), next.sendCount == 0
+		if target == nil {
+			s.blockedAt = now
+			return
+		}
+		if s.sendToEntry(next, target, now); !isFirstSend {
+			s.stats.ResentCount++
+		}
+		for used := []*node{target}; isFirstSend && len(used) < min(s.fanOut, len(s.client.nodes.nodes)); {
+			used = append(used, s.entries.selectEntry(now, time.Time{}, used...))
+			s.sendCopy(next, used[len(used)-1], now)
+		}
 	}
 }
 
-// findSpace moves the route of next to a preferred node if its own has no space, and reports whether it has one with space.
-func (s *submitter) findSpace(next *submission, now time.Time) bool {
-	current := next.route
-	if current.entry.hasSpace(next, now) {
-		return true
+// findSpace returns the target of next if that has space. Otherwise it moves the route to a preferred node with space, or returns nil.
+func (s *submitter) findSpace(next *submission, now time.Time) *node {
+	target := s.selectTarget(next, now)
+	if target.hasSpace(next, now) {
+		return target
 	}
 	s.rankNodes(now)
 	preferred := s.entries.preferred
 	start := rand.N(max(1, len(preferred)))
 	for offset := range preferred {
 		if candidate := preferred[(start+offset)%len(preferred)]; candidate.hasSpace(next, now) && !candidate.isAvoided(now) {
-			if candidate.attemptCount == 0 && now.Sub(current.entry.refusedAt) < probeInterval {
+			if candidate.attemptCount == 0 && now.Sub(target.refusedAt) < probeInterval {
 				// This node may be full too, or silent, so only results open its window.
 				candidate.size = minWindow
 			}
-			current.entry, current.enteredAt = candidate, now
-			return true
+			next.route.entry, next.route.enteredAt = candidate, now
+			return candidate
 		}
 	}
-	return false
+	return nil
 }

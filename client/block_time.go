@@ -138,7 +138,7 @@ func (c *Client) fetchBlockTime(ctx context.Context, target *node) (Timestamp, e
 	if c.skipProofs {
 		return Timestamp(response.GetBlockTimeMs()), err
 	}
-	proved, err := c.verifyCommitChain(ctx, target, response.GetCommitChain(), Height(response.GetHeight()), DefaultThreshold)
+	proved, err := c.cacheCommitChain(ctx, target, response.GetCommitChain(), DefaultThreshold, DefaultThreshold)
 	if err != nil {
 		return 0, fmt.Errorf("the node may run another chain id than %s: %w", c.network.ChainID, err)
 	}

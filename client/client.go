@@ -73,7 +73,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{Inspector: inspector, network: history.GetGenesis(), verifier: history.GetVerifier(), epochs: newEpochTracker(history, config.Network.Anchor),
-		skipProofs: config.SkipProofs, commits: newCommitCache()}
+		skipProofs: config.SkipProofs, commits: new(commitCache)}
 	client.chainClock.window = client.getExpiryWindow()
 	client.submitter = newSubmitter(client, config)
 	return client, nil
@@ -109,11 +109,11 @@ type Stats struct {
 
 // GetStats returns the current values.
 func (c *Client) GetStats() Stats {
-	stats := c.submitter.getStats()
-	stats.InvalidAnswerCount, stats.CertificateCount = c.nodes.invalidResponseCount.Load(),
-		c.commits.certificateCount.Load()
-	stats.SummitProofCount = c.commits.summitProofCount.Load()
-	stats.AvoidedNodeCount = c.nodes.countAvoided()
+	c.submitter.mutex.Lock()
+	defer c.submitter.mutex.Unlock()
+	stats := c.submitter.stats
+	stats.CertificateCount, stats.SummitProofCount = c.commits.certificateCount.Load(), c.commits.summitProofCount.Load()
+	stats.InvalidAnswerCount, stats.AvoidedNodeCount, stats.HedgeDelay = c.nodes.invalidResponseCount.Load(), c.nodes.countAvoided(), c.submitter.hedging.delay
 	return stats
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,13 +12,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
-	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
 const (
-	// commitGenerationSize is the number of commits in each of the cache's two generations.
-	commitGenerationSize = api.MaxCommitChainLength + 1
+	// slotCount is the number of recent commits, and of anchors, in a commitCache: about 10 MiB each.
+	slotCount = 2 * api.MaxCommitChainLength
 	// certificateSourceCount is the number of nodes that are queried for a certificate at once.
 	certificateSourceCount = 2
 	certificateHedgeDelay  = 300 * time.Millisecond
@@ -40,38 +40,35 @@ type commitCache struct {
 	// verifyMutex makes a second copy of a certificate wait for the verification of the first.
 	verifyMutex sync.Mutex
 
-	mutex             sync.Mutex
-	current, previous map[Height]*provedCommit
-	// anchors are commits at intervals below a distant proof, so that neither a retry nor the next height repeats a descent.
-	anchors map[provedCommit]bool
+	// slots maps the result of getSlot to a *provedCommit.
+	slots sync.Map
 }
 
-func newCommitCache() *commitCache {
-	return &commitCache{current: map[Height]*provedCommit{}, anchors: map[provedCommit]bool{}}
+// getSlot gives the anchors slots of their own, so that they outlast the other commits.
+func getSlot(height Height) Height {
+	if height%anchorInterval == 0 {
+		return slotCount + height/anchorInterval%slotCount
+	}
+	return height % slotCount
 }
 
 // findCommit returns the commit at height if it is proved at threshold, or nil.
 func (c *commitCache) findCommit(height Height, threshold Percent) *provedCommit {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, generation := range [...]map[Height]*provedCommit{c.current, c.previous} {
-		if proved := generation[height]; proved != nil && proved.threshold >= threshold {
-			return proved
-		}
+	value, _ := c.slots.Load(getSlot(height))
+	if proved, found := value.(*provedCommit); found && proved.commit.Height == height && proved.threshold >= threshold {
+		return proved
 	}
 	return nil
 }
 
-func (c *commitCache) addCommit(commit *chain.Commit, threshold Percent) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if known := c.current[commit.Height]; known != nil && known.threshold >= threshold {
-		return
+// addCommits returns the first of commits, which are proved at threshold.
+func (c *commitCache) addCommits(commits []chain.Commit, threshold Percent) (first *provedCommit) {
+	for _, commit := range slices.Backward(commits) {
+		if first = (&provedCommit{commit, threshold}); c.findCommit(commit.Height, threshold) == nil {
+			c.slots.Store(getSlot(commit.Height), first)
+		}
 	}
-	if len(c.current) >= commitGenerationSize {
-		c.current, c.previous = map[Height]*provedCommit{}, c.current
-	}
-	c.current[commit.Height] = &provedCommit{commit: *commit, threshold: threshold}
+	return first
 }
 
 // proveCommit returns the commit at height, waiting for its proof if needed. claimant
@@ -108,7 +105,11 @@ func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, t
 	} else if err != nil {
 		return nil, err
 	}
-	return c.verifyCommitChain(ctx, target, message, height, threshold)
+	proved, err := c.cacheCommitChain(ctx, target, message, threshold, threshold)
+	if err != nil {
+		return nil, err
+	}
+	return proved, checkFirstHeight(&proved.commit, height)
 }
 
 // proveCommitWithRetries is proveCommit for a caller that falls back to a lower height. claimant may be
@@ -137,38 +138,24 @@ func (c *Client) proveCommitWithRetries(ctx context.Context, height Height, thre
 	return proved, nil
 }
 
-// verifyCommitChain caches the commits of a valid chain that starts at height, and returns the first.
-func (c *Client) verifyCommitChain(ctx context.Context, source *node, message *bulrushv1.CommitChain, height Height, threshold Percent) (*provedCommit, error) {
-	if err := c.followEpochs(ctx, source, message, threshold); err != nil {
+func checkFirstHeight(first *chain.Commit, expected Height) error {
+	if first.Height != expected {
+		return fmt.Errorf("%w: the commits start at height %d, expected %d", ErrInvalid, first.Height, expected)
+	}
+	return nil
+}
+
+// cacheCommitChain returns the first commit of message. It verifies the chain at threshold, unless that commit is proved at sufficient already.
+func (c *Client) cacheCommitChain(ctx context.Context, source *node, message *bulrushv1.CommitChain, threshold, sufficient Percent) (*provedCommit, error) {
+	commitChain, err := c.decodeCommitChain(ctx, source, message, threshold)
+	if err != nil {
 		return nil, err
 	}
 	c.commits.verifyMutex.Lock()
 	defer c.commits.verifyMutex.Unlock()
-	if proved := c.commits.findCommit(height, threshold); proved != nil {
+	if proved := c.commits.findCommit(proof.GetFirstCommit(commitChain).Height, sufficient); proved != nil {
 		return proved, nil
 	}
-	commitChain, err := c.decodeCommitChain(message, height)
-	if err != nil {
-		return nil, err
-	}
-	return c.cacheCommitChain(commitChain, threshold)
-}
-
-// decodeCommitChain returns an unverified chain that starts at height. followEpochs must precede it.
-func (c *Client) decodeCommitChain(message *bulrushv1.CommitChain, height Height) (*api.CommitChain, error) {
-	commitChain, err := convert.DecodeCommitChain(message, c.getLatestNetwork())
-	if err != nil {
-		return nil, markMalformed(err)
-	}
-	first := proof.GetFirstCommit(commitChain)
-	if first.Height != height {
-		return nil, fmt.Errorf("%w: the commit chain starts at height %d, expected %d", ErrInvalid, first.Height, height)
-	}
-	return commitChain, nil
-}
-
-// cacheCommitChain verifies commitChain, caches its commits and returns the first.
-func (c *Client) cacheCommitChain(commitChain *api.CommitChain, threshold Percent) (*provedCommit, error) {
 	reached, err := proof.VerifyCommitChain(c.epochs.history, commitChain, threshold)
 	if err != nil {
 		return nil, err
@@ -178,15 +165,12 @@ func (c *Client) cacheCommitChain(commitChain *api.CommitChain, threshold Percen
 	} else {
 		c.commits.certificateCount.Add(1)
 	}
-	for index := range commitChain.Commits {
-		c.commits.addCommit(&commitChain.Commits[index], reached)
-	}
-	c.commits.addCommit(commitChain.GetSignedCommit(), reached)
+	signed := commitChain.GetSignedCommit()
 	if reached >= DefaultThreshold {
-		c.chainClock.observeCommit(commitChain.GetSignedCommit().Time)
-		c.epochs.extendTrust(commitChain.GetSignedCommit().Time)
+		c.chainClock.observeCommit(signed.Time)
+		c.epochs.extendTrust(signed.Time)
 	}
-	return &provedCommit{commit: *proof.GetFirstCommit(commitChain), threshold: reached}, nil
+	return c.commits.addCommits(append(commitChain.Commits, *signed), reached), nil
 }
 
 // verifyResult checks a final result against the proved commit of its height, and replaces the fields that follow from that.

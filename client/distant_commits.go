@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,34 +18,11 @@ import (
 // While validators are absent, no proof reaches a high threshold. The first one after their return can be
 // too far above a block for one commit chain. The client then follows the commits' hashes down from it.
 const (
-	// anchorInterval is the number of commits that are fetched before their hashes can be checked.
+	// An anchor is a commit at a multiple of anchorInterval. Neither a retry nor the next height repeats the descent to one.
 	anchorInterval = 1024
-	// maxAnchorCount limits the anchors to about 10 MiB.
-	maxAnchorCount = 16384
 	// maxProbeCount covers an outage of 33 million blocks. The descent takes 32 requests per probe.
 	maxProbeCount = 4096
 )
-
-// findAnchor returns the lowest anchor at or above height that is proved at threshold, or nil.
-func (c *commitCache) findAnchor(height Height, threshold Percent) (lowest *provedCommit) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for anchor := range c.anchors {
-		if anchor.commit.Height >= height && anchor.threshold >= threshold && (lowest == nil || anchor.commit.Height < lowest.commit.Height) {
-			lowest = new(anchor)
-		}
-	}
-	return lowest
-}
-
-func (c *commitCache) addAnchor(added *provedCommit) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.anchors) == maxAnchorCount {
-		clear(c.anchors)
-	}
-	c.anchors[*added] = true
-}
 
 // isProofTooDistant interprets an error of GetCommitChain, which waits if no proof exists yet.
 func isProofTooDistant(err error) bool { return connect.CodeOf(err) == connect.CodeNotFound }
@@ -90,12 +68,12 @@ func fetchAncestors(ctx context.Context, target *node, first Height, successor *
 			commits = append(commits, commit)
 		}
 	}
-	return commits, proof.VerifyLinks(commits, successor)
+	return commits, cmp.Or(checkFirstHeight(&commits[0], first), proof.VerifyLinks(commits, successor))
 }
 
 // proveDistantCommit returns the commit at height, whose nearest proof is too distant for one commit chain.
 func (c *Client) proveDistantCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
-	anchor := c.commits.findAnchor(height, threshold)
+	anchor := c.commits.findCommit((height/anchorInterval+1)*anchorInterval, threshold)
 	if anchor == nil {
 		commitChain, reached, err := c.findLaterChain(ctx, target, height, threshold, true)
 		if err != nil {
@@ -104,19 +82,11 @@ func (c *Client) proveDistantCommit(ctx context.Context, target *node, height He
 		anchor = &provedCommit{commit: *proof.GetFirstCommit(commitChain), threshold: reached}
 	}
 	for anchor.commit.Height > height {
-		c.commits.addAnchor(anchor)
-		first := anchor.commit.Height - min(anchor.commit.Height-height, anchorInterval)
-		commits, err := fetchAncestors(ctx, target, first, &anchor.commit)
+		commits, err := fetchAncestors(ctx, target, max(height, (anchor.commit.Height-1)/anchorInterval*anchorInterval), &anchor.commit)
 		if err != nil {
 			return nil, err
 		}
-		if commits[0].Height != first {
-			return nil, fmt.Errorf("%w: the page from height %d starts at height %d", ErrInvalid, first, commits[0].Height)
-		}
-		for index := 0; index < len(commits) && first == height; index++ {
-			c.commits.addCommit(&commits[index], anchor.threshold)
-		}
-		anchor = &provedCommit{commit: commits[0], threshold: anchor.threshold}
+		anchor = c.commits.addCommits(commits, anchor.threshold)
 	}
 	return anchor, nil
 }

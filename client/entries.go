@@ -174,7 +174,7 @@ func (e *entrySelector) selectFirstEntry(now time.Time, isStalled bool) *node {
 			return probed
 		}
 	}
-	return e.selectEntry(now, time.Time{}, nil)
+	return e.selectEntry(now, time.Time{})
 }
 
 // takeProbe returns a random node that isEligible accepts and whose probe is due, or nil.
@@ -194,7 +194,7 @@ func (e *entrySelector) takeProbe(now time.Time, isEligible func(*node) bool) *n
 // selectEntry returns the less busy of two preferred nodes with a final result at or after aliveAt.
 // Without one it returns a random node, because the preferred ones may have failed together.
 // It returns one of excluded only if there is no other node.
-func (e *entrySelector) selectEntry(now, aliveAt time.Time, excluded []*node) *node {
+func (e *entrySelector) selectEntry(now, aliveAt time.Time, excluded ...*node) *node {
 	var alive *node
 	start := rand.N(max(1, len(e.preferred)))
 	for offset := range len(e.preferred) {

@@ -17,6 +17,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/types"
 )
@@ -151,8 +153,8 @@ func (c *Client) confirmLatestEpoch(ctx context.Context) error {
 	return err
 }
 
-// followEpochs fetches the transitions that the verification of message at threshold needs. source has sent message.
-func (c *Client) followEpochs(ctx context.Context, source *node, message *bulrushv1.CommitChain, threshold Percent) error {
+// decodeCommitChain returns the unverified chain of message, once it has the transitions from source that its verification at threshold needs.
+func (c *Client) decodeCommitChain(ctx context.Context, source *node, message *bulrushv1.CommitChain, threshold Percent) (*api.CommitChain, error) {
 	_, err := c.epochs.checkTrust()
 	if errors.Is(err, ErrAnchorExpired) {
 		_, err, _ = c.epochs.queries.Do("", func() (any, error) {
@@ -162,14 +164,18 @@ func (c *Client) followEpochs(ctx context.Context, source *node, message *bulrus
 		})
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", errNoCertificate, err)
+		return nil, fmt.Errorf("%w: %w", errNoCertificate, err)
 	}
 	// Both encodings begin with the signed commit. The decoder of message reports a malformed one.
 	signatures := message.GetCertificate()
 	if len(signatures) == 0 {
 		signatures = message.GetSummitProof()
 	}
-	return c.fetchEpoch(ctx, source, chain.ReadCommit(codec.NewReader(signatures)).Epoch, threshold)
+	if err := c.fetchEpoch(ctx, source, chain.ReadCommit(codec.NewReader(signatures)).Epoch, threshold); err != nil {
+		return nil, err
+	}
+	commitChain, err := convert.DecodeCommitChain(message, c.getLatestNetwork())
+	return commitChain, markMalformed(err)
 }
 
 // checkThreshold fails with ErrThresholdUnreachable if no new block can be final at threshold.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -36,7 +35,7 @@ type expiryGroup struct {
 func (s *submitter) handleExpiryClaim(claiming *attempt) {
 	current := claiming.submission
 	if s.client.skipProofs {
-		s.acceptExpiry(claiming, buildResult(StatusExpired, "", claiming.target))
+		s.finishAttempt(claiming, buildResult(StatusExpired, "", claiming.target))
 		return
 	}
 	key := expiryClaimKey{claiming.target, max(current.threshold, DefaultThreshold), current.transfer.ExpiresAt}
@@ -79,7 +78,7 @@ func (s *submitter) resolveExpiryGroup(key expiryClaimKey, group *expiryGroup) {
 		switch {
 		case claiming.isClosed:
 		case index < len(results):
-			s.acceptExpiry(claiming, results[index])
+			s.finishAttempt(claiming, results[index])
 		default:
 			s.handleFailure(claiming, failed)
 		}
@@ -99,12 +98,6 @@ func (s *submitter) recordUnprovedExpiry(claimant *node, err error) failure {
 		claimant.recordFault(unreachableAvoidance)
 	}
 	return failed
-}
-
-// acceptExpiry counts as a success, so that the backlog of a stall drains as quickly as one that becomes final.
-func (s *submitter) acceptExpiry(claiming *attempt, result Result) {
-	s.recordSuccess(claiming.submission, time.Now())
-	s.finishAttempt(claiming, result)
 }
 
 // fetchAbsences returns one unverified proof per transfer.

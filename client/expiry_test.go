@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -75,7 +76,7 @@ func TestExpiryNeedsItsThreshold(t *testing.T) {
 		client, _ = startClient(t, ledger, Config{}, uncertifiedBackend{ledger})
 		header, err := ledger.ReadBlockHeader(t.Context(), 1, 1)
 		expectNoError(t, err)
-		client.commits.addCommit(&header.Commit, DefaultThreshold-1)
+		client.commits.addCommits([]chain.Commit{header.Commit}, DefaultThreshold-1)
 		expectResult(t, client.Submit(t.Context(), signed, SubmitOptions{Threshold: 1, Timeout: time.Minute}), StatusUnknown, ReasonTimeout)
 	})
 }

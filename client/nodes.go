@@ -43,6 +43,8 @@ type node struct {
 	nodeWindow
 	// expiryCalls holds one element per open GetExpiryProofs call of the submitter.
 	expiryCalls chan struct{}
+	// hasValidatorIndex is set while the node is in submitter.validatorNodes.
+	hasValidatorIndex atomic.Bool
 
 	mutex        sync.Mutex
 	faultCount   int

@@ -27,20 +27,6 @@ func TestHedgeDelayFollowsLatencyAndIgnoresASlowMinority(t *testing.T) {
 	}
 }
 
-func TestHedgeBudgetGrowsWithSubmissions(t *testing.T) {
-	budget, now := newCopyBudget(), time.Now()
-	budget.addTokens(now, -1<<20)
-	if tokens := budget.getTokens(now); tokens >= 0 {
-		t.Fatalf("the budget is %f after a large route", tokens)
-	}
-	for range 1000 {
-		budget.addTokens(now, hedgeRatio)
-	}
-	if tokens, expected := budget.getTokens(now), 1000*hedgeRatio-budgetTokensPerSecond; tokens != expected {
-		t.Fatalf("the budget is %f, expected %f", tokens, expected)
-	}
-}
-
 func TestAvoidanceGrowsWithRepeatedFaults(t *testing.T) {
 	faulty := new(node)
 	for _, expected := range []time.Duration{8 * time.Second, 32 * time.Second, 128 * time.Second, maxAvoidance} {

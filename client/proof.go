@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,13 +129,10 @@ func resolveFileArguments(network *Network, threshold Percent) (*membership.Hist
 
 // verifyUncachedChain returns the chain of message, which starts at height, and its threshold.
 func (c *Client) verifyUncachedChain(ctx context.Context, source *node, message *bulrushv1.CommitChain, height Height, threshold Percent) (*api.CommitChain, Percent, error) {
-	if err := c.followEpochs(ctx, source, message, threshold); err != nil {
-		return nil, 0, err
-	}
-	commitChain, err := c.decodeCommitChain(message, height)
+	commitChain, err := c.decodeCommitChain(ctx, source, message, threshold)
 	if err != nil {
 		return nil, 0, err
 	}
 	reached, err := proof.VerifyCommitChain(c.epochs.history, commitChain, threshold)
-	return commitChain, reached, err
+	return commitChain, reached, cmp.Or(checkFirstHeight(proof.GetFirstCommit(commitChain), height), err)
 }

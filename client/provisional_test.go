@@ -147,8 +147,8 @@ func TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock(t *testing.T) {
 				client.Close()
 				client.submitter.mutex.Lock()
 				defer client.submitter.mutex.Unlock()
-				if count := len(client.submitter.provisionalGroups); count != 0 {
-					t.Errorf("%d provisional groups are left, expected none", count)
+				if count := len(client.submitter.claimGroups); count != 0 {
+					t.Errorf("%d claim groups are left, expected none", count)
 				}
 			})
 		})

@@ -9,9 +9,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
-// maxRetryAfter limits the retry hint of a node.
-const maxRetryAfter = 2 * time.Second
-
 // failure is the end of an attempt that brought no proof.
 type failure struct {
 	status     Status
@@ -20,36 +17,21 @@ type failure struct {
 	err        error
 }
 
-func (f *failure) lacksCapacity() bool { return f.reason == ReasonOverloaded }
-
-// concernsOneTransfer reports whether the node may accept the sender's other transfers.
-func (f *failure) concernsOneTransfer() bool {
-	switch f.reason {
-	case ReasonNotYetValid, ReasonInsufficientFunds, ReasonUncoveredLimit, ReasonUnknownRecipient, ReasonPruned:
-		return true
-	default:
-		return false
-	}
-}
-
 func (s *submitter) handleResponse(responded *attempt, response *api.Result, leader *node) {
 	responded.detachFromStream()
-	current := responded.submission
 	if response.Status == api.StatusFinal {
-		response.ID = current.id
-		s.handleClaim(responded, response, leader)
+		s.handleFinalClaim(responded, response, leader)
 		return
 	}
-	if response.Status == api.StatusExpired {
+	s.leaveClaimGroup(responded)
+	switch failed := (failure{status: Status(response.Status), reason: Reason(response.Reason), retryAfter: response.RetryAfter}); {
+	case failed.status == StatusExpired:
 		s.handleExpiryClaim(responded)
-		return
-	}
-	failed := failure{status: Status(response.Status), reason: Reason(response.Reason), retryAfter: response.RetryAfter}
-	if failed.reason == ReasonFeeTooLow && s.findDefect(current) == "" {
+	case failed.reason == ReasonFeeTooLow && s.findDefect(responded.submission) == "":
 		go s.recheckFee(responded, failed)
-		return
+	default:
+		s.handleRefusal(responded, failed)
 	}
-	s.handleRefusal(responded, failed)
 }
 
 // recheckFee handles a refusal after the client has asked for a change that raises the fee.
@@ -113,7 +95,8 @@ func (s *submitter) findDefect(checked *submission) Reason {
 func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	current, target := ended.submission, ended.target
 	s.closeAttempt(ended)
-	if failed.lacksCapacity() {
+	lacksCapacity := failed.reason == ReasonOverloaded
+	if lacksCapacity {
 		s.recordOverload(target, failed.retryAfter)
 	}
 	if target.isAvoided(time.Now()) {
@@ -128,28 +111,24 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	if failed.reason == ReasonPruned && !slices.Contains(current.prunedNodes, target) {
 		current.prunedNodes = append(current.prunedNodes, target)
 	}
-	if failed.concernsOneTransfer() {
-		current.wasRefusedAlone, current.suspect = true, nil
-		s.isolateSubmission(current)
-	}
 	isLimitReached := current.maxRefusals > 0 && current.refusalCount >= current.maxRefusals && len(current.attempts) == 0
 	switch {
 	case len(current.prunedNodes) > 0 && isLimitReached, len(current.prunedNodes) == len(s.client.nodes.nodes):
 		s.finishSubmission(current, buildResult(StatusUnknown, ReasonPruned, nil))
 	case isLimitReached && (!current.mayBeAccepted || (failed.status == StatusUnknown && failed.reason == ReasonInvalidProof)):
 		s.finishSubmission(current, buildResult(failed.status, failed.reason, target))
-	case failed.lacksCapacity() && target == current.entry && target.attemptCount > 0 && current.maxRefusals == 0:
-		s.markWaiting(current) // The results of the transfers that the node holds will make space.
-	case failed.lacksCapacity() && len(current.attempts) > 0:
+	case lacksCapacity && target == current.entry && target.attemptCount > 0 && current.maxRefusals == 0:
+		s.moveToBacklog(current) // The results of the transfers that the node holds will make space.
+	case lacksCapacity && len(current.attempts) > 0:
 		// Another node holds the transfer. If that one stays silent, a hedge follows.
-	case target == current.entry, len(current.attempts) == 0 && !current.isWaiting:
-		s.scheduleRetry(current, failed)
+	case target == current.entry, len(current.attempts) == 0 && current.entry != nil:
+		s.scheduleRetry(current, failed.retryAfter)
 	}
 }
 
 // acceptClaim ends a submission with the verified claim of one of its attempts.
 func (s *submitter) acceptClaim(claiming *attempt) {
-	s.recordProgress(claiming)
+	s.recordLatency(claiming, time.Now())
 	s.finishAttempt(claiming, exportResult(claiming.claim, claiming.target))
 }
 
@@ -161,6 +140,7 @@ func (s *submitter) finishAttempt(deciding *attempt, result Result) {
 	if result.Time.After(s.blockTime) {
 		s.blockTime = result.Time
 	}
+	s.recordSuccess(deciding.submission, time.Now())
 	deciding.target.recordResult()
 	s.finishSubmission(deciding.submission, result)
 }

@@ -274,7 +274,8 @@ func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) *b
 		}
 		queued.tag, queued.isWritten, stream.written[stream.nextTag] = stream.nextTag, true, queued
 		queued.isConnected = isConnected
-		if message.WithProvisionalResults = s.usesProvisionalResults(current.threshold); message.WithProvisionalResults {
+		// Higher thresholds take more than the first proof.
+		if message.WithProvisionalResults = message.WithPath && !message.WithSummitProofs && current.threshold <= DefaultThreshold; message.WithProvisionalResults {
 			queued.provisionalAllowance = maxProvisionalCount
 		}
 		stream.nextTag++
@@ -283,17 +284,6 @@ func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) *b
 	})
 	message.TimeoutMs = convert.ToMilliseconds(min(max(time.Until(deadline), time.Millisecond), api.MaxTimeout))
 	return message
-}
-
-// applyHints records which validator source is, and returns the node of the leader that it names, or nil.
-func (s *submitter) applyHints(source *node, message *bulrushv1.SubmitStreamResponse) (leader *node) {
-	if message.ValidatorIndex != nil {
-		s.recordValidatorIndex(source, message.GetValidatorIndex())
-	}
-	if index := message.LeaderIndex; index != nil && int(*index) < len(s.validatorNodes) {
-		return s.validatorNodes[*index]
-	}
-	return nil
 }
 
 // handleMessage returns an error for an invalid message.
@@ -311,7 +301,13 @@ func (s *submitter) handleMessage(stream *submitStream, message *bulrushv1.Submi
 	}
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
-	leader := s.applyHints(stream.target, message)
+	if message.ValidatorIndex != nil {
+		s.recordValidatorIndex(stream.target, message.GetValidatorIndex())
+	}
+	var leader *node
+	if message.LeaderIndex != nil {
+		leader = s.validatorNodes[message.GetLeaderIndex()]
+	}
 	for index, result := range message.GetResults() {
 		if responded := stream.written[result.GetTag()]; responded != nil {
 			s.handleResponse(responded, &responses[index], leader)
@@ -319,6 +315,8 @@ func (s *submitter) handleMessage(stream *submitStream, message *bulrushv1.Submi
 			s.handleRedundantResult(&responses[index], stream.target, leader)
 		}
 	}
-	s.handleProvisionalResults(stream, message.GetProvisionalResults(), provisionalResults)
+	for index, result := range message.GetProvisionalResults() {
+		s.handleProvisionalClaim(stream.written[result.GetTag()], &provisionalResults[index])
+	}
 	return nil
 }

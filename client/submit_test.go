@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -467,26 +466,22 @@ func TestPrunedResultIsUnknownUnlessAnArchiveDecides(t *testing.T) {
 	})
 }
 
-func TestStalledRoutesShareOneTimer(t *testing.T) {
+func TestHedgesWaitForTheirBudget(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		ledger := rpctest.NewChain(t, "test")
 		silent := &faultyBackend{Chain: ledger, submit: ignoreAll}
 		client, _ := startClient(t, ledger, Config{}, silent, silent)
-		s := client.submitter
-		s.hedging.delay, s.hedgeBudget.tokens = time.Millisecond, -1e9
-		const routeCount = 200
-		for index := range routeCount {
-			client.SubmitAsync(Transfer{Sender: Address{byte(index)}, Amount: 1, ExpiresAt: 1}, SubmitOptions{Timeout: time.Hour}, func(Result) {})
+		client.submitter.hedges.tokens = 0
+		const transferCount = 1000
+		for paymentID := range uint64(transferCount) {
+			client.SubmitAsync(Transfer{PaymentID: paymentID, Amount: 1, ExpiresAt: 1}, SubmitOptions{Timeout: time.Minute}, func(Result) {})
 		}
-		time.Sleep(time.Second)
-		s.mutex.Lock()
-		if len(s.lateRoutes) != routeCount || slices.ContainsFunc(s.lateRoutes, func(late *route) bool { return !late.timerAt.IsZero() }) {
-			t.Errorf("%d routes are late, expected %d that have no timer of their own", len(s.lateRoutes), routeCount)
+		time.Sleep(2 * time.Second)
+		if count, expected := client.GetStats().HedgedCount, uint64(transferCount*hedgeRatio+2*budgetTokensPerSecond); count > expected || count < expected-2 {
+			t.Errorf("%d transfers were hedged, expected %d", count, expected)
 		}
-		s.hedgeBudget = newCopyBudget()
-		s.mutex.Unlock()
-		if time.Sleep(10 * time.Second); silent.receivedCount.Load() != 2*routeCount {
-			t.Errorf("the nodes received %d copies, expected one hedge per route", silent.receivedCount.Load())
+		if time.Sleep(10 * time.Second); silent.receivedCount.Load() != 2*transferCount {
+			t.Errorf("the nodes received %d copies, expected one hedge per transfer", silent.receivedCount.Load())
 		}
 	})
 }

@@ -2,13 +2,11 @@ package client
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -24,32 +22,26 @@ type submission struct {
 	// route is nil once the submission has a result.
 	route *route
 	// sequence numbers the submissions in the order of their start, from 1.
-	sequence     uint64
+	sequence int64
+	// version identifies the item of the queue that holds the submission.
+	version      uint32
 	timeoutTimer *time.Timer
 	// attempts are the copies that await a response or a certificate, at most one per node.
 	attempts []*attempt
-	// entry is the entry node of the last send, and sentAt its time.
-	entry        *node
-	sentAt       time.Time
-	sendCount    int
-	refusalCount int
+	// entry is the entry node of the last send, and sentAt its time. It is nil while the submission waits for a send.
+	entry                                           *node
+	sentAt                                          time.Time
+	sendCount, refusalCount, retryCount, hedgeCount int
 	// mayBeAccepted is set once a copy has ended without a refusal.
 	mayBeAccepted bool
-	// isWaiting is set until the first send, and from the failure of the entry node's copy until the next.
-	isWaiting bool
 	// isExpiring is set once the backlog has held the transfer until shortly before its expiry.
 	isExpiring bool
-	// isDependent is set if, at the last send, the transfer was in flight at another node.
-	isDependent bool
-	// wasRefusedAlone is set after a refusal that concerned no other transfer of the sender.
-	wasRefusedAlone bool
-	// prunedNodes have responded with ReasonPruned.
-	prunedNodes []*node
+	// leftNodes have failed or were late, and prunedNodes have responded with ReasonPruned.
+	leftNodes, prunedNodes []*node
 	// lastReason is that of the last refusal or failure, from lastNode.
 	lastReason Reason
 	lastNode   *node
 	lastErr    error
-	hedgeCount int
 	// suspect is the node that the last hedge left. It is at fault if the hedge brings a final result promptly.
 	suspect *node
 }
@@ -68,13 +60,12 @@ type attempt struct {
 	isWritten bool
 	// isConnected, which the attempts of one message share, is set once that has a connection. Until then the node has not received it.
 	isConnected *atomic.Bool
-	// claim is a final response that waits in group for a certificate.
+	// claim waits in group for the proof of its height.
 	claim    *api.Result
 	group    *claimGroup
 	isClosed bool
-	// provisionalAllowance is the number of further provisional results that are examined. The last waits in provisionalGroup.
+	// provisionalAllowance is the number of further provisional results that are examined.
 	provisionalAllowance int
-	provisionalGroup     *provisionalGroup
 }
 
 type completion struct {
@@ -91,19 +82,16 @@ type submitter struct {
 	maxInFlight int
 
 	mutex        sync.Mutex
-	routes       map[routeKey]*route
-	lastSequence uint64
-	// backlog holds the waiting submissions that no route has postponed, and some finished ones. No node had space for it at blockedAt.
-	backlog   submissionHeap
-	blockedAt time.Time
+	routes       map[Address]*route
+	lastSequence int64
+	// backlog holds the submissions that wait for a node with space. None had any at blockedAt.
+	backlog         submissionQueue
+	blockedAt       time.Time
+	hedges, retries pacedQueue
+	hasQueueTimer   bool
 	// archive is the last node that had a result which another node had pruned, or nil.
 	archive *node
-	// lateRoutes wait for a hedge and retryRoutes for the retry budget, oldest
-	// first. While hasQueueTimer is set, a timer examines them.
-	lateRoutes, retryRoutes  []*route
-	hasQueueTimer            bool
-	hedgeBudget, retryBudget copyBudget
-	// progressAt is the time of the last final result, and stallHedgeAt that of the last hedge without a suspected node.
+	// progressAt is the time of the last terminal result, and stallHedgeAt that of the last hedge without a suspected node.
 	progressAt, stallHedgeAt time.Time
 	// overloadLevel is the moving fraction of the responses with ReasonOverloaded.
 	overloadLevel float64
@@ -111,10 +99,9 @@ type submitter struct {
 	// knownHeight is the highest height of a final result.
 	knownHeight Height
 	// blockTime is the latest time of a result.
-	blockTime         time.Time
-	streams           map[*node]*submitStream
-	claimGroups       map[claimKey]*claimGroup
-	provisionalGroups map[claimKey]*provisionalGroup
+	blockTime   time.Time
+	streams     map[*node]*submitStream
+	claimGroups map[claimKey]*claimGroup
 	// earlyHeight is the highest height of an accepted provisional result, and earlyResultAt the time of the last one.
 	earlyHeight   Height
 	earlyResultAt time.Time
@@ -122,10 +109,8 @@ type submitter struct {
 	expiryGroups map[expiryClaimKey]*expiryGroup
 	// prefetchedHeights holds, by threshold, the highest height whose proof was requested ahead.
 	prefetchedHeights [MaxThreshold + 1]Height
-	prefetchTimeout   time.Duration
 	// validatorNodes holds, by validator index, the node that says it is that validator.
-	validatorNodes []*node
-	// validatorSearchAt is the earliest time of the next startValidatorSearch.
+	validatorNodes    map[uint32]*node
 	validatorSearchAt time.Time
 	hedging           hedgePolicy
 	stats             Stats
@@ -136,16 +121,15 @@ type submitter struct {
 func newSubmitter(client *Client, config Config) *submitter {
 	return &submitter{
 		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight,
-		hedgeBudget: newCopyBudget(), retryBudget: newCopyBudget(), entries: entrySelector{nodes: client.nodes},
-		routes: map[routeKey]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{}, hedging: newHedgePolicy(),
-		expiryGroups: map[expiryClaimKey]*expiryGroup{}, provisionalGroups: map[claimKey]*provisionalGroup{},
-		validatorNodes: make([]*node, chain.MaxValidators), prefetchTimeout: defaultPrefetchTimeout,
+		hedges: newPacedQueue(), retries: newPacedQueue(), entries: entrySelector{nodes: client.nodes}, hedging: newHedgePolicy(),
+		routes: map[Address]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{},
+		expiryGroups: map[expiryClaimKey]*expiryGroup{}, validatorNodes: map[uint32]*node{},
 	}
 }
 
 // unlockAndDeliverResults sends what the nodes have space for, releases the mutex and then delivers the results that were decided under it.
 func (s *submitter) unlockAndDeliverResults() {
-	s.sendBacklog()
+	s.sendBacklog(time.Now())
 	completions := s.completions
 	s.completions = nil
 	s.mutex.Unlock()
@@ -154,41 +138,38 @@ func (s *submitter) unlockAndDeliverResults() {
 	}
 }
 
-func (s *submitter) getStats() Stats {
-	s.mutex.Lock()
-	defer s.unlockAndDeliverResults()
-	stats := s.stats
-	stats.HedgeDelay = s.hedging.delay
-	return stats
-}
-
 func (s *submitter) startSubmissions(submissions ...*submission) {
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
 	for _, started := range submissions {
-		s.startSubmission(started)
+		switch {
+		case s.isClosed:
+			s.completions = append(s.completions, completion{started.deliver, s.client.buildRefusal(started.transfer, ReasonCanceled, nil)})
+		case s.stats.InFlightCount >= s.maxInFlight:
+			s.completions = append(s.completions, completion{started.deliver, s.client.buildRefusal(started.transfer, ReasonOverloaded, nil)})
+		default:
+			s.startSubmission(started, time.Now())
+		}
 	}
 }
 
-func (s *submitter) startSubmission(started *submission) {
-	if s.isClosed || s.stats.InFlightCount >= s.maxInFlight {
-		reason := ReasonOverloaded
-		if s.isClosed {
-			reason = ReasonCanceled
-		}
-		s.completions = append(s.completions, completion{started.deliver,
-			s.client.buildRefusal(started.transfer, reason, nil)})
-		return
-	}
+func (s *submitter) startSubmission(started *submission, now time.Time) {
 	s.stats.InFlightCount++
-	s.hedgeBudget.addTokens(time.Now(), hedgeRatio)
+	s.lastSequence++
+	s.hedges.tokens += hedgeRatio
+	started.sequence = s.lastSequence
 	started.timeoutTimer = time.AfterFunc(getTimerDelay(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
-	s.joinRoute(started)
-	s.sendBacklog()
+	s.joinRoute(started, now)
+	s.moveToBacklog(started)
+	s.sendBacklog(now)
+	if !s.hasQueueTimer {
+		s.hasQueueTimer = true
+		time.AfterFunc(queueInterval, s.serveQueues)
+	}
 }
 
 // sendCopy sends a copy unless target already has one.
-func (s *submitter) sendCopy(sent *submission, target *node) {
+func (s *submitter) sendCopy(sent *submission, target *node, now time.Time) {
 	if slices.ContainsFunc(sent.attempts, func(open *attempt) bool { return open.target == target }) {
 		return
 	}
@@ -196,31 +177,17 @@ func (s *submitter) sendCopy(sent *submission, target *node) {
 		sent.mayBeAccepted = true
 		s.closeAttempt(sent.attempts[0])
 	}
-	started := &attempt{submission: sent, target: target, startedAt: time.Now(), knownHeight: s.knownHeight, isExpiring: sent.isExpiring}
+	started := &attempt{submission: sent, target: target, startedAt: now, knownHeight: s.knownHeight, isExpiring: sent.isExpiring}
 	sent.attempts = append(sent.attempts, started)
 	sent.sendCount++
 	target.countAttempt(started, 1)
 	s.enqueueAttempt(started)
 }
 
-func (s *submitter) sendToEntry(sent *submission) {
-	current, isFirstSend := sent.route, sent.sendCount == 0
-	sent.entry, sent.sentAt = current.entry, time.Now()
-	sent.isDependent = len(sent.attempts) > 0
-	s.sendCopy(sent, current.entry)
-	if !isFirstSend || s.fanOut <= 1 {
-		return
-	}
-	if len(current.fanOutNodes) == 0 || current.fanOutNodes[0] != current.entry {
-		current.fanOutNodes = []*node{current.entry}
-		for len(current.fanOutNodes) < min(s.fanOut, len(s.client.nodes.nodes)) {
-			current.fanOutNodes = append(current.fanOutNodes,
-				s.entries.selectEntry(sent.sentAt, time.Time{}, current.fanOutNodes))
-		}
-	}
-	for _, target := range current.fanOutNodes[1:] {
-		s.sendCopy(sent, target)
-	}
+func (s *submitter) sendToEntry(sent *submission, entry *node, now time.Time) {
+	sent.entry, sent.sentAt = entry, now
+	s.sendCopy(sent, entry, now)
+	s.hedges.scheduleSubmission(sent, s.getHedgeTime(sent))
 }
 
 func (s *submitter) closeAttempt(closed *attempt) {
@@ -228,7 +195,6 @@ func (s *submitter) closeAttempt(closed *attempt) {
 	closed.target.countAttempt(closed, -1)
 	closed.detachFromStream()
 	s.leaveClaimGroup(closed)
-	s.leaveProvisionalGroup(closed)
 	closed.submission.attempts = slices.DeleteFunc(closed.submission.attempts, func(open *attempt) bool { return open == closed })
 }
 
@@ -238,9 +204,11 @@ func (s *submitter) finishSubmission(finished *submission, result Result) {
 	for len(finished.attempts) > 0 {
 		s.closeAttempt(finished.attempts[0])
 	}
-	former := finished.route
+	if finished.route.openCount--; finished.route.openCount == 0 {
+		delete(s.routes, finished.transfer.Sender)
+	}
 	finished.route = nil
-	s.trimRoute(former)
+	finished.version++
 	s.stats.InFlightCount--
 	result.ID, result.Transfer, result.SendCount = finished.id, finished.transfer, finished.sendCount
 	if !result.IsTerminal() {
@@ -249,23 +217,20 @@ func (s *submitter) finishSubmission(finished *submission, result Result) {
 	s.completions = append(s.completions, completion{finished.deliver, result})
 }
 
-// abandonSubmissions ends submissions with the most that is known about each. It skips nil and finished ones.
+// abandonSubmissions ends the open ones of submissions with the most that is known about each.
 func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission) {
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
 	for _, open := range submissions {
-		if open == nil || open.route == nil {
-			continue
-		}
-		if len(open.prunedNodes) > 0 && reason == ReasonTimeout {
+		switch {
+		case open.route == nil:
+		case len(open.prunedNodes) > 0 && reason == ReasonTimeout:
 			s.finishSubmission(open, buildResult(StatusUnknown, ReasonPruned, nil))
-		} else if open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool {
-			return other.isWritten
-		}) {
+		case open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isWritten }):
 			s.finishSubmission(open, buildResult(StatusUnknown, reason, nil))
-		} else if reason == ReasonCanceled {
+		case reason == ReasonCanceled:
 			s.finishSubmission(open, buildResult(StatusRefused, reason, nil))
-		} else {
+		default:
 			s.finishSubmission(open, buildResult(StatusRefused, cmp.Or(open.lastReason, reason), open.lastNode))
 		}
 	}
@@ -275,9 +240,9 @@ func (s *submitter) closeSubmitter() {
 	s.mutex.Lock()
 	s.isClosed = true
 	var submissions []*submission
-	for open := range maps.Values(s.routes) {
-		submissions = append(submissions, open.submissions...)
+	for _, item := range slices.Concat(s.backlog, s.hedges.submissionQueue, s.retries.submissionQueue) {
+		submissions = append(submissions, item.queued)
 	}
-	s.unlockAndDeliverResults()
+	s.mutex.Unlock()
 	s.abandonSubmissions(ReasonCanceled, submissions...)
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -75,11 +76,13 @@ func TestForgedSummitProofIsRejected(t *testing.T) {
 }
 
 func TestBusyClientRequestsTheNextProofAhead(t *testing.T) {
-	t.Parallel()
+	runInVirtualTime(t, checkNextProofIsRequested)
+}
+
+func checkNextProofIsRequested(t *testing.T) {
 	backend := &summitBackend{Chain: rpctest.NewChain(t, "test")}
 	backends := []api.Backend{backend, backend, backend, backend, backend}
 	client, _ := startClient(t, backend.Chain, Config{FanOut: len(backends)}, backends...)
-	client.submitter.prefetchTimeout = time.Hour
 	// These stay in flight, because their window has not begun.
 	for _, early := range signTransfers(backend.Chain, 1, maxInlineProofTransfers+1) {
 		early.ExpiresAt += 2 * rpctest.WindowSeconds
@@ -88,7 +91,7 @@ func TestBusyClientRequestsTheNextProofAhead(t *testing.T) {
 	}
 	expectResult(t, client.Submit(t.Context(), signTransfer(backend.Chain, 0, 0, 1), SubmitOptions{}), StatusFinal, "")
 	backend.Order(backend.SignTransfer(0, 1, 1))
-	testutil.WaitUntil(t, time.Minute, "height 2 is proved without a claim", func() bool {
-		return client.commits.findCommit(2, DefaultThreshold) != nil
-	})
+	if synctest.Wait(); client.commits.findCommit(2, DefaultThreshold) == nil {
+		t.Error("height 2 is not proved, expected a request without a claim")
+	}
 }

@@ -1,0 +1,105 @@
+package client
+
+import "time"
+
+const (
+	// Each submission earns hedgeRatio of an extra copy.
+	hedgeRatio = 0.25
+	// maxPostponedDelays is the number of hedge delays after which progress no longer postpones a hedge.
+	maxPostponedDelays = 4
+	// stallHedgesPerDelay is the number of hedges per hedge delay while no transfer was overtaken.
+	stallHedgesPerDelay = 16
+)
+
+// getHedgeTime returns when a sent submission is late. A node with recent
+// results has a backlog, which copies would only lengthen; that postpones the hedge.
+func (s *submitter) getHedgeTime(sent *submission) time.Time {
+	delay := s.hedging.getDelay(sent.hedgeCount, sent.threshold)
+	return sent.sentAt.Add(min(max(delay, max(sent.entry.progressAt.Sub(sent.sentAt), 0)+delay/2), maxPostponedDelays*delay))
+}
+
+// isStalled reports whether transfers are late and no node has results. The cause may be the network or the preferred nodes.
+func (s *submitter) isStalled(now time.Time) bool {
+	return s.progressAt.Before(s.getAliveTime(now)) && s.hedges.findDue(now) != nil
+}
+
+// sendHedges copies the late submissions in order. If no later transfer has
+// overtaken one, the whole network is probably slow, and only a few hedges test that.
+func (s *submitter) sendHedges(now time.Time) {
+	for late := s.hedges.findDue(now); late != nil; late = s.hedges.findDue(now) {
+		switch hedgeAt := s.getHedgeTime(late); {
+		case hedgeAt.After(now):
+			s.hedges.scheduleSubmission(late, hedgeAt)
+		case s.hedging.isOvertaken(late.sentAt, now) || len(s.routes) < minComparableRoutes:
+			s.leaveLateNode(late, now)
+		case now.Sub(s.stallHedgeAt) >= s.hedging.delay/stallHedgesPerDelay:
+			s.stallHedgeAt = now
+			s.sendHedge(late, now)
+		default:
+			return
+		}
+	}
+}
+
+// leaveLateNode hedges a submission whose node is suspected. If that is silent outside a stall, its other transfers and senders leave it at once.
+func (s *submitter) leaveLateNode(late *submission, now time.Time) {
+	entry := late.entry
+	if s.sendHedge(late, now); late.threshold > DefaultThreshold || len(s.client.nodes.nodes) == 1 {
+		return
+	}
+	late.suspect = entry
+	isSilent := !entry.progressAt.After(s.getAliveTime(now)) && (s.progressAt.After(s.getAliveTime(now)) || len(s.routes) < minComparableRoutes)
+	if stream := s.streams[entry]; stream != nil && late.hedgeCount == 1 && isSilent {
+		entry.recordSuspicion(2 * s.hedging.delay)
+		for _, open := range stream.written {
+			if open.submission.entry == entry && s.hedges.tokens >= 1 {
+				s.sendHedge(open.submission, now)
+			}
+		}
+	}
+}
+
+// sendHedge sends a submission to another node. Its earlier copies stay open.
+func (s *submitter) sendHedge(late *submission, now time.Time) {
+	entry, aliveAt, previousCount := late.entry, s.getAliveTime(now), late.sendCount
+	late.hedgeCount, late.suspect = late.hedgeCount+1, nil
+	s.leaveEntry(late, now)
+	s.sendToEntry(late, s.selectTarget(late, now), now)
+	// Without a node that is known to work, a client with few senders tries two.
+	if len(s.routes) < minComparableRoutes && late.entry.progressAt.Before(aliveAt) {
+		s.sendCopy(late, s.entries.selectEntry(now, aliveAt, entry, late.entry), now)
+	}
+	s.stats.HedgedCount += uint64(late.sendCount - previousCount)
+	s.hedges.tokens -= float64(late.sendCount - previousCount)
+}
+
+// recordLatency updates the hedge policy and the nodes' records for the attempt that brought a final result.
+func (s *submitter) recordLatency(successful *attempt, now time.Time) {
+	finished, isLatestCopy := successful.submission, !successful.startedAt.Before(successful.submission.sentAt)
+	sampleNode := func() {
+		sample := entryTimes{now.Sub(successful.startedAt), s.hedging.computeExcess(successful.startedAt, now)}
+		successful.target.recordSample(successful.claim.Height, sample, s.hedging.median)
+	}
+	switch sinceHedge := now.Sub(finished.sentAt); {
+	case finished.suspect == nil || sinceHedge >= 2*s.hedging.delay:
+	case sinceHedge < s.hedging.lowerQuartile/2 && !isLatestCopy:
+		sampleNode() // A result that precedes any effect of the hedge shows a slow node, not a faulty one.
+	default:
+		finished.suspect.recordLateness()
+		finished.suspect.recordFailure()
+	}
+	if successful.claim.Height <= successful.knownHeight {
+		return // The transfer was final before this attempt began, so the attempt measures nothing.
+	}
+	s.knownHeight = max(s.knownHeight, successful.claim.Height)
+	// The oldest copy may have caused the result, whichever node reported it.
+	if finished.threshold <= DefaultThreshold && !finished.mayBeAccepted {
+		s.hedging.recordLatency(finished.attempts[0].startedAt, now, s.stats.InFlightCount-len(s.backlog), finished.hedgeCount > 0)
+	}
+	// A node that drops a transfer also reports it final once another node has forwarded it.
+	if isLatestCopy {
+		if successful.target.progressAt = now; finished.hedgeCount == 0 && finished.threshold <= DefaultThreshold {
+			sampleNode()
+		}
+	}
+}
