@@ -52,7 +52,7 @@ func (m *Proposal) readBody(reader *codec.Reader, network *chain.Network, era ch
 	if len(m.Batch) == 0 || m.GetUnit() == nil || m.GetUnit().Header.Body.Phase == chain.PhaseConfirmation {
 		reader.Failf("bundle does not end in a proposal or a witness")
 	}
-	m.PartHashes, m.Payload = readCitedPayload(reader, int(network.Parameters.MaxPayloadBytes))
+	m.PartHashes, m.Payload = readPartHashes(reader), reader.ReadPrefixed(int(network.Parameters.MaxPayloadBytes))
 }
 
 // WindowRequest requests a signature on a window certificate for the sender's own unit.

@@ -28,26 +28,17 @@ func (m *Part) readBody(reader *codec.Reader, network *chain.Network, _ chain.Er
 	m.Payload = reader.ReadPrefixed(int(network.Parameters.MaxPayloadBytes))
 }
 
-// A proposal without parts has no field for them. Otherwise chain.MaxPayloadLimit plus their
-// count takes the position of the payload's length, and the hashes and that length follow.
 func appendPartHashes(buffer []byte, hashes []chain.Hash) []byte {
-	if len(hashes) != 0 {
-		buffer = codec.AppendCount(buffer, chain.MaxPayloadLimit+len(hashes))
-	}
+	buffer = codec.AppendCount(buffer, len(hashes))
 	for _, hash := range hashes {
 		buffer = append(buffer, hash[:]...)
 	}
 	return buffer
 }
 
-func readCitedPayload(reader *codec.Reader, maxBytes int) (hashes []chain.Hash, payload []byte) {
-	unread := *reader
-	prefix := int(reader.ReadUvarint(chain.MaxPayloadLimit + MaxPartCount))
-	if prefix <= chain.MaxPayloadLimit {
-		*reader = unread
-	}
-	for range prefix - chain.MaxPayloadLimit {
+func readPartHashes(reader *codec.Reader) (hashes []chain.Hash) {
+	for range reader.ReadCount(MaxPartCount, len(chain.Hash{})) {
 		hashes = append(hashes, chain.ReadHash(reader))
 	}
-	return hashes, reader.ReadPrefixed(maxBytes)
+	return hashes
 }
