@@ -2,6 +2,11 @@ package mesh
 
 import (
 	"bytes"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,6 +71,28 @@ func TestOnlyMessagesThatFitTakeAConfirmedDatagramPath(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDatagramSocketOpensOnceItsPortIsFree(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	dialerConfig, acceptorConfig := f.buildConfig(0), f.buildConfig(1)
+	failures := make(chan struct{}, 1)
+	acceptorConfig.Dial, acceptorConfig.Logger = refuseDials, slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{
+		Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if err, _ := attribute.Value.Any().(error); errors.Is(err, syscall.EADDRINUSE) {
+				sendSignal(failures)
+			}
+			return attribute
+		},
+	}))
+	occupant, err := net.ListenPacket("udp", f.listeners[1].Addr().String())
+	testutil.RequireNoError(t, err)
+	dialer, acceptor := f.startMesh(dialerConfig), f.startMesh(acceptorConfig)
+	testutil.WaitUntil(t, testTimeout, "opening the socket has failed", func() bool { return len(failures) != 0 })
+	testutil.RequireNoError(t, occupant.Close())
+	waitUntilConnected(t, dialer, acceptor)
+	confirmDatagramPath(t, dialer, acceptor)
 }
 
 func TestBlockedDatagramsLoseNoMessage(t *testing.T) {

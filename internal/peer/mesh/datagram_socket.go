@@ -35,34 +35,45 @@ type datagramSocket struct {
 	maxSize int
 }
 
-// startDatagrams opens the datagram socket of link, if that connects two validators directly.
-func (m *Mesh) startDatagrams(link *connection) error {
-	if !link.peer.isValidator || m.isObserver() || link.socket.rawConn == nil {
-		return nil
+// runDatagrams serves the datagram socket of link until link ends. Opening it can fail for a while, as at the limit on descriptors.
+func (m *Mesh) runDatagrams(link *connection) {
+	socket, err := openDatagramSocket(link)
+	for delay := minPathProbeInterval; err != nil; delay = min(2*delay, maxPathProbeInterval) {
+		m.config.Logger.Debug("connection has no datagram socket", "peer", link.peer.id, "cause", err)
+		if errors.Is(err, errors.ErrUnsupported) {
+			return
+		}
+		select {
+		case <-link.ctx.Done():
+			return
+		case <-time.After(delay):
+			socket, err = openDatagramSocket(link)
+		}
 	}
+	link.datagrams.Store(socket)
+	if err := m.readDatagrams(link, socket); errors.Is(err, errProtocol) {
+		m.Penalize(link.peer.id, err)
+	}
+}
+
+// openDatagramSocket returns a socket that closes with link.
+func openDatagramSocket(link *connection) (*datagramSocket, error) {
 	state := link.tls.ConnectionState()
 	key, err := state.ExportKeyingMaterial("EXPORTER-bulrush-datagrams", nil, datagramKeySize)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	session, err := newDatagramSession(key, link.isOutbound)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	conn, maxSize, err := dialDatagrams(link.socket)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	rawConn, _ := conn.SyscallConn() // It fails only for a nil connection.
-	socket := &datagramSocket{session, rawConn, maxSize}
-	link.datagrams.Store(socket)
 	context.AfterFunc(link.ctx, func() { _ = conn.Close() })
-	m.goroutines.Go(func() {
-		if err := m.readDatagrams(link, socket); errors.Is(err, errProtocol) {
-			m.Penalize(link.peer.id, err)
-		}
-	})
-	return nil
+	rawConn, _ := conn.SyscallConn() // It fails only for a nil connection.
+	return &datagramSocket{session, rawConn, maxSize}, nil
 }
 
 // sendDatagram ignores a failure, which is a loss.

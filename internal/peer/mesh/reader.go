@@ -38,8 +38,8 @@ type incomingMessage struct {
 var readBufferPool = sync.Pool{New: func() any { return new([maxUnpooledSize]byte) }}
 
 func (m *Mesh) runReader(link *connection) {
-	if err := m.startDatagrams(link); err != nil {
-		m.config.Logger.Debug("connection has no datagram socket", "peer", link.peer.id, "cause", err)
+	if link.peer.isValidator && !m.isObserver() && link.socket.rawConn != nil {
+		m.goroutines.Go(func() { m.runDatagrams(link) })
 	}
 	reader := frameReader{mesh: m, link: link, source: link.tls}
 	err := reader.readFrames()
