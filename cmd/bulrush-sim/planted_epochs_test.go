@@ -18,7 +18,7 @@ var plantedEpochBugs = []plantedBug{
 	},
 	{
 		name: "decode the messages of another epoch", path: "internal/replica/epoch_exchange.go",
-		original: "r.exchange.validators[peer].epoch == r.config.Network.Epoch", replacement: "true",
+		original: "sender.epoch == r.config.Network.Epoch", replacement: "true",
 		suite: "changes", expectedChecks: "honest_peer",
 	},
 }

@@ -69,10 +69,9 @@ func (r *Replica) deferEvent(event deferredEvent) bool {
 	}
 	// A shard counts too, because the decoded broadcast waits in the inbox.
 	r.jobs.deferredBytes += len(event.encoded)
-	if len(event.encoded) != 0 && event.encoded[0] == wire.KindShard && !r.exchange.mustDefer(event.peer) {
+	if len(event.encoded) != 0 && event.encoded[0] == wire.KindShard {
 		return false
 	}
-	r.exchange.setDeferredNotice(event, true)
 	r.jobs.deferredEvents = append(r.jobs.deferredEvents, event)
 	r.counters.EventsDeferred++
 	return true
@@ -82,7 +81,6 @@ func (r *Replica) handleDeferredEvents() {
 	events := r.jobs.deferredEvents
 	r.jobs.deferredEvents, r.jobs.deferredBytes = nil, 0
 	for _, event := range events {
-		r.exchange.setDeferredNotice(event, false)
 		if event.encoded == nil {
 			r.HandleConnected(r.now, event.peer)
 		} else {

@@ -46,7 +46,7 @@ func TestNoComponentRunsDuringTheJobOfADeferredCheckpoint(t *testing.T) {
 	f.catchUp.AssistCore(false)
 	f.advanceTime(time.Millisecond)
 	checkpoint := blocks.BuildCheckpoint(10)
-	poll := config.Transport.(*testHost).sent[transport.FirstCatchUpRequestKind+1]
+	poll := config.Connections.(*testHost).sent[transport.FirstCatchUpRequestKind+1]
 	const retryAndRangeSize = 4 + 8 + 8
 	response := append([]byte{transport.FirstCatchUpResponseKind + 1}, poll[1:]...)
 	response = append(append(response, make([]byte, retryAndRangeSize)...), 1)

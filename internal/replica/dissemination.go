@@ -96,7 +96,7 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, failureRat
 func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	shard, err := broadcast.DecodeShard(r.config.Network, encoded)
 	if err != nil {
-		// A datagram of another epoch can pass its sender's notice.
+		// A shard of a later era may be of another validator set.
 		if era := broadcast.ReadEra(encoded); era == r.era {
 			r.penalizePeer(transport.PeerID(peer), err)
 		} else {
@@ -183,8 +183,15 @@ func (r *Replica) checkStartupBundle(peer chain.ValidatorIndex, encoded []byte) 
 	if r.core == nil || !r.core.ScreenEnvelope(r.now, peer, wire.KindProposal, len(encoded)) {
 		return
 	}
-	_, message := r.decodeMessage(transport.PeerID(peer), encoded)
-	if bundle, isBundle := message.(*wire.Proposal); isBundle && r.admitBundleCost(peer, bundle) {
+	_, message, err := wire.Decode(r.config.Network, encoded)
+	switch bundle, _ := message.(*wire.Proposal); {
+	case err != nil && readEra(encoded) > r.era:
+		// A bundle of a later era may be of another validator set.
+		r.peers.Work.ChargeDropped(r.now, peer, len(encoded)/chain.MinHeaderFieldsSize)
+		r.queryEpoch(transport.PeerID(peer))
+	case err != nil:
+		r.penalizePeer(transport.PeerID(peer), err)
+	case r.admitBundleCost(peer, bundle):
 		r.core.ReduceBundle(peer, bundle)
 	}
 }

@@ -98,8 +98,8 @@ func (r *Replica) buildPeerComponents() {
 // replaceNetwork performs step 3. A validator has taken what outlives its DAG.
 func (r *Replica) replaceNetwork() {
 	previous, network := r.config.Network, r.config.Epochs.GetNetwork()
-	r.config.Network, r.validators = network, network.Validators
 	r.announceEpoch(network)
+	r.config.Network, r.validators = network, network.Validators
 	r.config.Connections.SetNetwork(network)
 	r.scheduler.SetWeights(r.getServedWeights())
 	r.catchUp.SetNetwork(network)

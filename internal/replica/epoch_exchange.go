@@ -11,14 +11,14 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 )
 
 const (
-	// kindEpochNotice has the sender's epoch and a noticePurpose.
-	kindEpochNotice = transport.KindEpochs + 1
 	// epochPageBytes ends a message of transport.KindEpochs, which has the number of its first epoch and then records.
 	epochPageBytes = 256 << 10
 	// A running validator waits minEpochRequestDelay for the bundle that completes its own checkpoint. The delay then doubles.
@@ -29,22 +29,13 @@ const (
 	maxHeldMessages = 16
 )
 
-// noticePurpose is the response that a notice requests.
-type noticePurpose byte
-
-// The values are part of the peer protocol.
-const (
-	noticeOnly noticePurpose = iota
-	noticeQueriesEpoch
-	noticeRequestsEpochs
-)
-
 // epochExchange keeps the messages of different epochs apart, and fetches the epochs that peers have and the node lacks.
 //
-// Most messages depend on the validator set for their encoding or their signatures. So after epoch 0 each node states its
-// epoch at the start of a connection and at each change, ahead of its other messages. The receiver holds a few messages of
-// a validator in a later epoch, and drops those of one in an earlier epoch. Catch-up responses of any known epoch count.
+// Most messages depend on the validator set for their encoding or their signatures. Those of the rounds name their era, and so their epoch.
+// Ahead of any other, a node states its epoch (epoch_notices.go). The receiver holds a few messages of a validator in a later epoch,
+// and drops those of one in an earlier epoch. Catch-up responses of any known epoch count.
 type epochExchange struct {
+	notifier *epochNotifier
 	// validators is indexed by validator.
 	validators []peerEpoch
 	// observers has the epoch of each observer that has connected. One that has left the set may be the only holder of that epoch.
@@ -58,12 +49,11 @@ type peerEpoch struct {
 	epoch   chain.Epoch
 	queryAt time.Duration
 	held    futureMessages
-	// hasDeferredNotice makes the shards that follow a notice wait with it.
-	hasDeferredNotice bool
 }
 
-func newEpochExchange(network *chain.Network) epochExchange {
+func newEpochExchange(network *chain.Network, notifier *epochNotifier) epochExchange {
 	return epochExchange{
+		notifier:   notifier,
 		validators: slices.Repeat([]peerEpoch{{epoch: network.Epoch}}, network.Validators.Len()), observers: map[transport.PeerID]chain.Epoch{},
 	}
 }
@@ -74,49 +64,6 @@ func (e *epochExchange) growPeers(previous, network *chain.Network) {
 	for index := range e.validators {
 		if !network.KeepsKey(previous, chain.ValidatorIndex(index)) {
 			e.validators[index].epoch = network.Epoch
-		}
-	}
-}
-
-// mustDefer reports whether a shard from peer, whose other messages are being deferred, must wait too.
-func (e *epochExchange) mustDefer(peer transport.PeerID) bool {
-	return int(peer) < len(e.validators) && e.validators[peer].hasDeferredNotice
-}
-
-func (e *epochExchange) setDeferredNotice(event deferredEvent, isDeferred bool) {
-	if int(event.peer) < len(e.validators) && len(event.encoded) != 0 && event.encoded[0] == kindEpochNotice {
-		e.validators[event.peer].hasDeferredNotice = isDeferred
-	}
-}
-
-func encodeEpochNotice(epoch chain.Epoch, purpose noticePurpose) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{kindEpochNotice}, uint32(epoch)), byte(purpose))
-}
-
-func (r *Replica) sendEpochNotice(peer transport.PeerID, purpose noticePurpose) {
-	r.config.Transport.Send(peer, transport.LaneLive, encodeEpochNotice(r.config.Network.Epoch, purpose))
-}
-
-// stateEpoch precedes all other messages on a new connection.
-func (r *Replica) stateEpoch(peer transport.PeerID) {
-	if int(peer) >= r.validators.Len() {
-		r.exchange.observers[peer] = 0
-	}
-	if r.config.Network.Epoch != 0 {
-		r.sendEpochNotice(peer, noticeOnly)
-	}
-}
-
-// announceEpoch tells all connected peers of the old epoch that the node has entered network.
-func (r *Replica) announceEpoch(network *chain.Network) {
-	notice := encodeEpochNotice(network.Epoch, noticeOnly)
-	peers := slices.Sorted(maps.Keys(r.exchange.observers))
-	for index := range r.exchange.validators {
-		peers = append(peers, transport.PeerID(index))
-	}
-	for _, peer := range peers {
-		if peer != r.getSelfID() {
-			r.config.Transport.Send(peer, transport.LaneLive, notice)
 		}
 	}
 }
@@ -132,22 +79,36 @@ func (r *Replica) screenEpoch(peer transport.PeerID, encoded []byte) bool {
 		// An observer that has lost the notice could verify no later block.
 		r.sendEpochNotice(peer, noticeQueriesEpoch)
 	}
-	if int(peer) >= len(r.exchange.validators) || r.exchange.validators[peer].epoch == r.config.Network.Epoch {
+	if int(peer) >= len(r.exchange.validators) {
 		return false
 	}
-	sender := &r.exchange.validators[peer]
-	if sender.epoch > r.config.Network.Epoch {
+	switch sender := &r.exchange.validators[peer]; {
+	case wire.IsBoundToEra(kind):
+		if readEra(encoded) >= r.config.Network.FirstEra {
+			return false
+		}
+	case !needsEpochNotice(kind) || sender.epoch == r.config.Network.Epoch:
+		return false
+	case sender.epoch > r.config.Network.Epoch:
 		sender.held.addMessage(encoded, maxHeldMessages, r.validators.Len())
 		return true
-	}
-	if kind >= transport.FirstCatchUpResponseKind && kind < transport.FirstOptionalKind {
+	case kind >= transport.FirstCatchUpResponseKind && kind < transport.FirstOptionalKind:
 		return false
 	}
 	r.queryEpoch(peer)
 	return true
 }
 
-// queryEpoch exchanges notices with the validator peer, whose messages suggest that an earlier one was lost.
+// readEra returns the era of a message for which wire.IsBoundToEra holds, or 0 if it is truncated.
+func readEra(encoded []byte) chain.Era {
+	if encoded[0] == wire.KindShard {
+		return broadcast.ReadEra(encoded)
+	}
+	_, era := wire.ReadEnvelope(codec.NewReader(encoded))
+	return era
+}
+
+// queryEpoch exchanges notices with the validator peer, whose messages suggest that it is in another epoch.
 func (r *Replica) queryEpoch(peer transport.PeerID) {
 	if sender := &r.exchange.validators[peer]; r.now >= sender.queryAt {
 		sender.queryAt = r.now + epochQueryInterval

@@ -17,7 +17,7 @@ func (f startupFixture) deliverEpochMessage(t testing.TB, peer transport.PeerID,
 func TestCommitOfALaterEpochCausesAQueryAndNoPenalty(t *testing.T) {
 	f := newSigningFixture(t)
 	f.penalizePeer(1, chain.ErrLaterEpoch)
-	sent, expected := f.config.Transport.(*testHost).sent[kindEpochNotice], encodeEpochNotice(0, noticeQueriesEpoch)
+	sent, expected := f.config.Connections.(*testHost).sent[kindEpochNotice], encodeEpochNotice(0, noticeQueriesEpoch)
 	if string(sent) != string(expected) || f.counters.Penalties != 0 {
 		t.Errorf("the last notice is %x, with %d penalties, expected %x and 0", sent, f.counters.Penalties, expected)
 	}
@@ -34,7 +34,7 @@ func TestPeerThatClaimsALaterEpochIsAskedForItAndHoldsFewMessages(t *testing.T) 
 	}
 	_, err := f.Advance(f.now + minEpochRequestDelay)
 	testutil.RequireNoError(t, err)
-	if sent, expected := f.config.Transport.(*testHost).sent[kindEpochNotice], encodeEpochNotice(0, noticeRequestsEpochs); string(sent) != string(expected) {
+	if sent, expected := f.config.Connections.(*testHost).sent[kindEpochNotice], encodeEpochNotice(0, noticeRequestsEpochs); string(sent) != string(expected) {
 		t.Errorf("the last notice is %x, expected %x", sent, expected)
 	}
 	f.deliverEpochMessage(t, 1, codec.AppendPrefixed([]byte{transport.KindEpochs, 0, 0, 0, 1}, []byte("no record")))

@@ -52,8 +52,8 @@ func TestQueuedBatchDoesNotAffectTheNextConnectionOfItsSlot(t *testing.T) {
 	var queued func()
 	f.config.QueueObserverWork = func(_ int, work func()) { queued = work }
 	f.deliverEncoded(relayValidatorCount, wire.Encode(0, &wire.Forward{Entries: testkit.NewPayload("entry").GetBytes()}))
-	f.config.Transport.(*testHost).generation++
-	if queued(); f.config.Application.HasPending() || f.config.Transport.(*testHost).sent[kindForwardReceipt] != nil {
+	f.config.Connections.(*testHost).generation++
+	if queued(); f.config.Application.HasPending() || f.config.Connections.(*testHost).sent[kindForwardReceipt] != nil {
 		t.Error("the batch of a closed connection was admitted or acknowledged")
 	}
 }

@@ -97,7 +97,7 @@ func TestObserverBatchIsAdmittedOffTheLoop(t *testing.T) {
 	if queued == nil || f.config.Application.HasPending() {
 		t.Fatal("the batch was not left to QueueObserverWork")
 	}
-	if queued(); !f.config.Application.HasPending() || f.config.Transport.(*testHost).sent[kindForwardReceipt] == nil {
+	if queued(); !f.config.Application.HasPending() || f.config.Connections.(*testHost).sent[kindForwardReceipt] == nil {
 		t.Error("expected a pending entry and a receipt")
 	}
 }

@@ -26,7 +26,7 @@ func TestPayloadOfferDoesNotRetainItsMessage(t *testing.T) {
 // A repeated request adds a copy of the payload to a link that may already be full.
 func TestSyncDoesNotRepeatAPayloadRequest(t *testing.T) {
 	relay := newRelayFixture(t)
-	f, host := startupFixture{relay.Replica, t}, relay.config.Transport.(*testHost)
+	f, host := startupFixture{relay.Replica, t}, relay.config.Connections.(*testHost)
 	relay.deliverBareProposal(testkit.NewPayload("missing").GetBytes())
 	for delete(host.sent, wire.KindPayloadRequest); host.sent[wire.KindPayloadRequest] == nil; {
 		if f.advanceTime(time.Millisecond); f.now > time.Minute {

@@ -27,7 +27,7 @@ func TestFloodDoesNotExcludeAnotherPeerFromARelayBudget(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStartupFixture(t, true)
-			sent := f.config.Transport.(*testHost).sent
+			sent := f.config.Connections.(*testHost).sent
 			deliverMessageFrom := func(sender chain.ValidatorIndex) (hasSent bool) {
 				clear(sent)
 				encoded := encodeMessage(f, sender)

@@ -17,7 +17,7 @@ func (partiallyConnectedHost) IsConnected(peer transport.PeerID) bool { return p
 
 func TestRebuildRelaysItsRequestsToAnUnconnectedValidator(t *testing.T) {
 	f := newStartupFixture(t, false)
-	host := f.config.Transport.(*testHost)
+	host := f.config.Connections.(*testHost)
 	f.config.Transport, f.config.IsRebuilding = partiallyConnectedHost{host}, true
 	f.deliverResponses(nil, 1, 2)
 	rebuilder := NewRebuilder(f.Replica, RebuilderConfig{})

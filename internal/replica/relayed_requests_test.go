@@ -15,7 +15,7 @@ import (
 
 // deliverRelayed delivers message from peer, signed by signer, and returns the relayed message that the validator then sends, or nil.
 func (f startupFixture) deliverRelayed(peer transport.PeerID, signer chain.ValidatorIndex, message relayedMessage) []byte {
-	sent := f.config.Transport.(*testHost).sent
+	sent := f.config.Connections.(*testHost).sent
 	clear(sent)
 	message.signature = testkit.NewSigner(int(signer)).Sign(message.buildSigningMessage(f.config.Network.ChainID))
 	testutil.RequireNoError(f.t, f.HandleMessage(f.now, peer, message.encodeMessage()))

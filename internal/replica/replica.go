@@ -159,12 +159,14 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	if err := config.validateFields(); err != nil {
 		return nil, err
 	}
+	notifier := &epochNotifier{Transport: config.Transport, pendingNotices: map[transport.PeerID][]byte{}}
+	config.Transport = notifier
 	count := config.Network.Validators.Len()
 	r := &Replica{
 		config: config, validators: config.Network.Validators, now: now, startedAt: now,
 		random: rand.New(rand.NewPCG(config.Seed, 0)), estimator: pacemaker.NewDelayEstimator(config.Timing.InitialDelay),
 		traffic: make([]PeerTraffic, count), peakForks: make([]int, count), rules: new(rulesWatcher),
-		exchange: newEpochExchange(config.Network), changes: newChangePool(),
+		exchange: newEpochExchange(config.Network, notifier), changes: newChangePool(),
 	}
 	r.scheduler = scheduler.New(r.getServedWeights(), config.Transport)
 	r.scheduler.SetRoundTripFunc(config.Connections.MeasureRoundTrip)

@@ -24,7 +24,7 @@ func (h *stallingHost) Send(peer transport.PeerID, _ transport.Lane, encoded []b
 
 func TestEndOfAShortageIsStatedAfterAStall(t *testing.T) {
 	f := newStartupFixture(t, true)
-	host := &stallingHost{testHost: f.config.Transport.(*testHost)}
+	host := &stallingHost{testHost: f.config.Connections.(*testHost)}
 	f.config.Transport = host
 	for index, step := range []struct {
 		stalledPeers []transport.PeerID

@@ -17,7 +17,7 @@ without a gap of more than 0.5 s.
 | Observer ids | They start at 1024, above every index. | Starting at the size of the set, which now grows. |
 | Per-set components | The replica rebuilds them at the boundary. | Resizing each: many small state machines. Reopening the replica: it drops connections and subscriptions at every change. A node still does that when its own role changes, which is rare and reuses the start-up path. |
 | The latest set outside the replica | `Network` values share one cell (`GetLatest`) and link to their predecessors. | A setter on each component. |
-| Messages across the boundary | Each link carries an epoch notice, and a node decodes set-dependent messages only from peers in its own epoch. | An epoch in each message costs bytes in every round for an event that is rare. |
+| Messages across the boundary | A message of the rounds names its era, and so its epoch. An epoch notice precedes any other, which a node decodes only from a peer in its own epoch. | An epoch in each message costs bytes in every round for an event that is rare. |
 | A node whose key or set is unknown to the peer | The listener offers the missing transitions before the handshake. They verify themselves. | Connecting as an observer needs a free observer slot, which an attacker can fill. |
 | A joiner's lease | Requested after activation. The continuing active validators must be a quorum of the new set, or the change is not applied. | A lease before activation needs signatures of keys outside the set. |
 | Time of activation | The era ends early, at a checkpoint of the old quorum. | Waiting for the regular end delays the removal of a stolen key. |
@@ -42,6 +42,10 @@ without a gap of more than 0.5 s.
 - The same scenario at 300 validators, 150 s, one run: 8 epochs, no violation, p50 166 ms, p99 1,159 ms, longest gap
   1,315 ms. A change added about 0.9 s, above the limit. Each node rebuilt the verifier's table of all keys, which takes
   22 ms of a shared core, and checked its evidence again. The table now reuses the unchanged keys and takes 2 ms.
+- That table was a wrong guess: the gap stayed at 1.3 s. The cause was the notice from every validator to every other, 90,000 packets at the start of the epoch's first round.
+  A validator now sends it ahead of its first message that needs one. Simulated at 300 validators with the testbed's costs, a change of one weight:
+  the longest gap falls from 1,055 to 233 ms, the p99 of those 3 s from 1,245 to 420 ms, and the notices from 89,946 to 716.
+  The first version penalized an honest leader, because a starting node decoded bundles of any era to check their cost.
 - A joiner on real processes votes about 0.9 s after its activation.
 
 ## Limits
