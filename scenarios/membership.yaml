@@ -1,7 +1,7 @@
-description: Three times, 40 validators fork, are banned and return with new keys, while others leave, join and rotate keys.
+description: Three times, 40 validators fork, are banned and return with new keys, while others leave, join, rotate keys and move, and the set grows.
 duration: 3m
 groups:
-  - {name: honest, count: 240}
+  - {name: honest, count: 235}
   - name: bombers
     count: 40
     behaviors: [fork_bomb]
@@ -10,6 +10,8 @@ groups:
     start: 5s
   - {name: rotating, count: 10}
   - {name: leaving, count: 10}
+  - {name: moving, count: 5}
+  - {name: newcomers, count: 5}
 load: {rate: 3000}
 # The bans and the absent validators limit the thresholds that a client of the genesis can reach.
 readers:
@@ -18,8 +20,10 @@ readers:
 faults:
   - {kind: rotate_key, group: rotating, at: 15s, duration: 15s}
   - {kind: reinstate, group: bombers, at: 35s, duration: 20s}
+  - {kind: move, group: moving, at: 57s, duration: 2s}
   - {kind: leave, group: leaving, at: 65s, duration: 15s}
   - {kind: reinstate, group: bombers, at: 85s, duration: 20s}
-  - {kind: join, group: leaving, at: 115s, duration: 15s}
+  - {kind: join, group: leaving, at: 110s, duration: 12s}
+  - {kind: join, group: newcomers, at: 122s, duration: 12s}
   - {kind: reinstate, group: bombers, at: 135s, duration: 20s}
   - {kind: rotate_key, group: rotating, at: 160s, duration: 15s}

@@ -37,7 +37,7 @@ func addGovernance(document *genesis.Document, seed uint64) {
 // listKeyActions returns the steps that put each next key into the node's home.
 func (s *supervisor) listKeyActions() (actions []action) {
 	for _, change := range s.host.plan.ListChanges() {
-		if change.Fault.Kind != scenario.FaultLeave && slices.Contains(change.Nodes, s.Index) {
+		if change.Fault.Kind != scenario.FaultLeave && change.KeyGeneration != 0 && slices.Contains(change.Nodes, s.Index) {
 			key := workload.DeriveNextKey(s.host.plan.Seed, s.Index, change.KeyGeneration)
 			actions = append(actions, action{change.Start - nextKeyLead, change.Fault, func() error { return key.Save(filepath.Join(s.home, home.NextKeyFile)) }})
 		}

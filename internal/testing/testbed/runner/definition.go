@@ -29,7 +29,8 @@ const (
 	DefaultBasePort = 7100
 )
 
-// The ports of one node, relative to its first. The ports of the hosts' proxies follow those of the last node.
+// The ports of one node, relative to its first. The ports of the hosts' proxies follow those of the last node,
+// and the new peer ports of the nodes that move follow those.
 const (
 	peerPort = iota
 	apiPort
@@ -118,7 +119,9 @@ type layout struct {
 	plan *scenario.Plan
 }
 
-func countPorts(plan *scenario.Plan) int { return len(plan.Nodes)*portsPerNode + len(plan.HostList) }
+func countPorts(plan *scenario.Plan) int {
+	return len(plan.Nodes)*portsPerNode + len(plan.HostList) + len(plan.ListMoves())
+}
 
 func (l layout) validateLayout() error {
 	if len(l.Hosts) != len(l.plan.HostList) {
@@ -177,7 +180,7 @@ func (l layout) buildRun(accounts workload.AccountsFile) (*record.Run, *genesis.
 	for _, node := range l.plan.Nodes {
 		run.APIURLs = append(run.APIURLs, "http://"+l.getNodeAddress(node.Index, apiPort))
 		run.MetricsURLs = append(run.MetricsURLs, "http://"+l.getNodeAddress(node.Index, metricsPort))
-		if !node.IsArchive() {
+		if !node.IsArchive() && l.plan.IsInGenesis(node.Group) {
 			validators = append(validators, genesis.Validator{
 				Name: node.Name, Key: workload.DeriveNodeKey(l.plan.Seed, node.Index).GetPublicKey(),
 				Weight: node.Group.Weight, Address: l.getNodeAddress(node.Index, peerPort),

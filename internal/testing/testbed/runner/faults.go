@@ -87,7 +87,7 @@ func (s *supervisor) beginOutage(fault *scenario.Fault) (err error) {
 	switch fault.Kind {
 	case scenario.FaultPause:
 		err = current.pauseExecution()
-	case scenario.FaultRestart:
+	case scenario.FaultRestart, scenario.FaultMove:
 		s.shutDownProcess(current)
 	default:
 		current.stopWithSignal(syscall.SIGKILL)
@@ -99,6 +99,9 @@ func (s *supervisor) beginOutage(fault *scenario.Fault) (err error) {
 		return err
 	}
 	s.host.addEvent(record.Event{Kind: record.EventFaultStart, Node: s.Index, Fault: fault.Kind})
+	if fault.Kind == scenario.FaultMove {
+		return s.configureNewAddress()
+	}
 	if fault.Kind == scenario.FaultWipe || fault.Kind == scenario.FaultRestoreDisk {
 		err = os.RemoveAll(s.getDataPath())
 	}

@@ -246,6 +246,7 @@ func (h *host) executeScenario(ctx context.Context) error {
 	for _, node := range h.nodes {
 		schedules.Go(func() { h.runActions(ctx, node.Index, node.listOutageActions()) })
 		schedules.Go(func() { h.runActions(ctx, node.Index, node.listKeyActions()) })
+		schedules.Go(func() { h.runActions(ctx, node.Index, node.listAddressActions(ctx)) })
 		schedules.Go(func() { node.saveDiagnostics(ctx) })
 	}
 	if h.plan.HostList[h.options.HostIndex].SendsAPILoad {

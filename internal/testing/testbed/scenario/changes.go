@@ -13,7 +13,8 @@ const (
 	FaultRotateKey FaultKind = "rotate_key"
 	// FaultLeave makes each operator leave. The nodes continue as observers.
 	FaultLeave FaultKind = "leave"
-	// FaultJoin adds a group that has left, with new keys.
+	// FaultJoin adds a group that has left, with new keys. If it is the first change of its group, the genesis omits
+	// that group, which must be the last one, and its nodes are observers until then.
 	FaultJoin FaultKind = "join"
 )
 
@@ -49,12 +50,44 @@ func (p *Plan) ListChanges() (changes []Change) {
 	generations := map[string]int{}
 	for index := range changes {
 		fault := changes[index].Fault
-		if fault.Kind != FaultLeave {
-			generations[fault.Group]++
+		generation, hasChanged := generations[fault.Group]
+		if fault.Kind != FaultLeave && (fault.Kind != FaultJoin || hasChanged) {
+			generation++
 		}
-		changes[index].KeyGeneration = generations[fault.Group]
+		generations[fault.Group], changes[index].KeyGeneration = generation, generation
 	}
 	return changes
+}
+
+// IsInGenesis reports whether the genesis lists the members of group, which it does unless their first change is FaultJoin.
+func (s *Scenario) IsInGenesis(group *Group) bool {
+	var first *Fault
+	for index := range s.Faults {
+		if fault := &s.Faults[index]; fault.IsChange() && fault.Group == group.Name && (first == nil || fault.At < first.At) {
+			first = fault
+		}
+	}
+	return first == nil || first.Kind != FaultJoin
+}
+
+// validateMembership requires that a validator's index equals that of its node, and that no proxy needs its address after a move.
+func (s *Scenario) validateMembership(v *validation) {
+	for index := range s.Groups {
+		group := &s.Groups[index]
+		v.requireCondition(s.IsInGenesis(group) || (index > 0 && index == len(s.Groups)-1 && !group.IsHostile()),
+			"groups[%d] joins without having left, so it must be honest and follow all other groups", index)
+	}
+	countFaults := func(kinds ...FaultKind) int {
+		return len(slices.DeleteFunc(slices.Clone(s.Faults), func(fault Fault) bool { return !slices.Contains(kinds, fault.Kind) }))
+	}
+	moveCount := countFaults(FaultMove)
+	v.requireCondition(moveCount == 0 || (moveCount == 1 && len(s.RoundTrips)+countFaults(FaultPartition, FaultSlowLink) == 0),
+		"a %s excludes round_trips and any other %s, %s or %s", FaultMove, FaultMove, FaultPartition, FaultSlowLink)
+}
+
+// ListMoves returns the outages of kind FaultMove.
+func (p *Plan) ListMoves() []Outage {
+	return slices.DeleteFunc(slices.Clone(p.Outages), func(outage Outage) bool { return outage.Fault.Kind != FaultMove })
 }
 
 // CountReinstatements returns the number of changes of kind FaultReinstate that concern group.

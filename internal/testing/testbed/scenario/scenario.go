@@ -182,6 +182,8 @@ const (
 	FaultKill FaultKind = "kill"
 	// FaultRestart stops the nodes with SIGTERM.
 	FaultRestart FaultKind = "restart"
+	// FaultMove is FaultRestart with a new peer port, which the nodes advertise and all others must learn.
+	FaultMove FaultKind = "move"
 	// FaultPause sends SIGSTOP and later SIGCONT.
 	FaultPause FaultKind = "pause"
 	// FaultWipe kills the nodes and deletes their data.

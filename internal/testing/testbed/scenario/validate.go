@@ -67,6 +67,7 @@ func (s *Scenario) Validate() error {
 	s.validateSites(v)
 	s.validateGroups(v)
 	s.validateClients(v)
+	s.validateMembership(v)
 	requireRange(v, "the number of faults", len(s.Faults), 0, maxFaults)
 	for index := range s.Faults {
 		s.validateFault(v, fmt.Sprintf("faults[%d]", index), &s.Faults[index])
@@ -172,6 +173,7 @@ func (s *Scenario) validateClients(v *validation) {
 var faultKeys = map[FaultKind][]string{
 	FaultKill:        {"group", "percent", "external"},
 	FaultRestart:     {"group", "percent"},
+	FaultMove:        {"group"},
 	FaultPause:       {"group", "percent"},
 	FaultWipe:        {"group", "percent"},
 	FaultRestoreDisk: {"group", "percent", "backup_at"},
