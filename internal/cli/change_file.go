@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/bulrush-network/bulrush/client"
@@ -57,40 +58,66 @@ func ParseGovernance(texts []string, threshold int) (membership.Governance, erro
 	return governance, governance.Validate()
 }
 
-// loadChangeFile also checks the fields and the signatures.
-func loadChangeFile(path string) (*changeFile, error) {
+// readChangeFile returns the change of the file at path without signatures, and its unchecked signatures.
+func readChangeFile(path string) (_ *changeFile, approvals []membership.Approval, err error) {
 	contents, err := fileio.ReadText(path, maxChangeFileSize)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var file changeFile
 	if err = fileio.DecodeJSON(contents, &file); err == nil && file.FormatVersion != changeFileVersion {
 		err = fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, changeFileVersion)
 	}
-	if err == nil {
-		err = cmp.Or(file.Validate(), file.VerifySignatures(file.ChainID, sigverify.New()))
+	approvals, file.Approvals = file.Approvals, []membership.Approval{}
+	if err = cmp.Or(err, file.Validate()); err != nil {
+		return nil, nil, sanitizedError{fmt.Errorf("change file %s: %w", path, err)}
 	}
-	if err != nil {
-		return nil, sanitizedError{fmt.Errorf("change file %s: %w", path, err)}
-	}
-	return &file, nil
+	return &file, approvals, nil
 }
 
-// mergeChangeFiles returns the change of the files at paths with the signatures of all.
-func mergeChangeFiles(paths []string) (merged *changeFile, err error) {
+// loadChangeFiles returns the change of the files at paths with all their valid signatures, and warns of each other one.
+// It fails if the files have only invalid signatures, which is the result of editing the change.
+func (i *invocation) loadChangeFiles(paths []string) (merged *changeFile, signatureErr error) {
+	verifier := sigverify.New()
 	for _, path := range paths {
-		file, err := loadChangeFile(path)
+		file, approvals, err := readChangeFile(path)
 		if err != nil {
 			return nil, err
 		}
 		if merged = cmp.Or(merged, file); file.computeID() != merged.computeID() {
 			return nil, fmt.Errorf("%s and %s hold different changes", paths[0], path)
 		}
-		for _, approval := range file.Approvals {
-			merged.AddApproval(approval)
+		for _, approval := range approvals {
+			candidate := file.Change
+			candidate.Approvals = []membership.Approval{approval}
+			if err := candidate.VerifySignatures(file.ChainID, verifier); err != nil {
+				signatureErr = fmt.Errorf("change file %s: %w", path, err)
+				i.command.PrintErrf("warning: ignoring the invalid signature of %s in %s\n", types.FormatPortableAddress(approval.Key), path)
+			} else {
+				merged.AddApproval(approval)
+			}
 		}
 	}
+	if len(merged.Approvals) == 0 && signatureErr != nil {
+		return nil, signatureErr
+	}
 	return merged, nil
+}
+
+// removeUnauthorizedSignatures removes the signatures for which the chain would refuse change in state, and warns of each.
+func (i *invocation) removeUnauthorizedSignatures(change *membership.Change, state *membership.State) {
+	// A change with another sequence number belongs to another state, whose keys may differ.
+	if !change.IsOperatorChange() && change.Sequence != state.NextSequence {
+		return
+	}
+	signers := state.ListSigners(change)
+	change.Approvals = slices.DeleteFunc(change.Approvals, func(approval membership.Approval) bool {
+		isUnauthorized := !slices.Contains(signers, approval.Key)
+		if isUnauthorized {
+			i.command.PrintErrf("warning: ignoring the signature of %s, which has no authority for this change\n", types.FormatPortableAddress(approval.Key))
+		}
+		return isUnauthorized
+	})
 }
 
 func (f *changeFile) computeID() chain.Hash { return f.ComputeID(f.ChainID) }
@@ -114,6 +141,8 @@ type changeOutput struct {
 	ExpiresAt    string           `json:"expires_at"`
 	Actions      []string         `json:"actions"`
 	Signers      []client.Address `json:"signers"`
+	// NotBefore is set by propose if the churn limit defers the change.
+	NotBefore string `json:"not_before,omitempty"`
 	// The remaining fields are set once the change has taken effect. Height is that of the block that carried it.
 	Epoch  chain.Epoch  `json:"epoch,omitempty"`
 	Height chain.Height `json:"height,omitempty"`
@@ -152,6 +181,9 @@ func (o changeOutput) String() string {
 		fmt.Fprintf(&text, "Applied at height %d and %s, with %s. It began epoch %d.\n", o.Height, o.Time, formatCount(len(o.Signers), "signature"), o.Epoch)
 	} else {
 		fmt.Fprintf(&text, "It is for the chain with id %s, expires at %s, and has %s.\n", o.ChainID, o.ExpiresAt, formatCount(len(o.Signers), "signature"))
+	}
+	if o.NotBefore != "" {
+		fmt.Fprintf(&text, "The churn limit refuses it before %s, so submit it after that time.\n", o.NotBefore)
 	}
 	return text.String()
 }

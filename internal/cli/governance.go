@@ -115,6 +115,7 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 		refusal := &membership.Refusal{Cause: membership.CauseReplayed, Detail: fmt.Sprintf("it was applied at height %d", epoch.FirstHeight-1)}
 		return errors.Join(refusal, i.waitForSpends(governed, &file.Change, epoch))
 	}
+	i.removeUnauthorizedSignatures(&file.Change, governed.getState())
 	var lastErr error
 	wasAccepted := false
 	for pollCount := 0; ctx.Err() == nil; pollCount++ {
@@ -186,7 +187,7 @@ func newSignCommand() *cobra.Command {
 	keyPath := command.Flags().String("key", "", "the key file to sign with")
 	current.addGenesisFlag()
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		file, err := loadChangeFile(arguments[0])
+		file, err := current.loadChangeFiles(arguments)
 		if err != nil {
 			return err
 		}
@@ -214,10 +215,10 @@ func newSignCommand() *cobra.Command {
 
 func newSubmitChangeCommand() *cobra.Command {
 	command, current := newNodeCommand("submit FILE... --node URL", "Submit a signed change, and wait until it has taken effect", defaultChangeTimeout)
-	command.Long, command.Args = command.Short+".\nSeveral copies of one change contribute all their signatures.", cobra.MinimumNArgs(1)
+	command.Long, command.Args = command.Short+".\nSeveral copies of one change contribute all their signatures.\nA signature that is invalid, or of a key without authority, is ignored with a warning.", cobra.MinimumNArgs(1)
 	current.addTrustFlags()
 	command.RunE = func(_ *cobra.Command, paths []string) error {
-		file, err := mergeChangeFiles(paths)
+		file, err := current.loadChangeFiles(paths)
 		if err != nil {
 			return err
 		}

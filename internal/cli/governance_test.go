@@ -76,6 +76,48 @@ func TestGovernanceChangeGoesFromSignerToSigner(t *testing.T) {
 	f.expectText(false, "(bad_signature)", "governance", "sign", later, "--key", secondPath)
 }
 
+func TestWrongSignaturesDoNotSpoilAChangeFile(t *testing.T) {
+	f, directory := newFixture(t), t.TempDir()
+	governancePath, _ := f.saveKey("governance", 0)
+	foreignPath, _ := f.saveKey("foreign", 0)
+	change, damaged := filepath.Join(directory, "change.json"), filepath.Join(directory, "damaged.json")
+	f.expectText(true, "Remove", "governance", "propose", "--node", f.url, "--out", change, "--remove", "v1")
+	f.expectText(true, "has 1 signature", "governance", "sign", change, "--key", foreignPath)
+	f.expectText(false, "0 of the 1 governance keys have signed", "governance", "submit", change, "--node", f.url)
+	f.expectText(true, "has 2 signatures", "governance", "sign", change, "--key", governancePath)
+
+	// In the copy, the signature of the governance key is invalid, and so must not replace the valid one.
+	file, approvals, err := readChangeFile(change)
+	testutil.RequireNoError(t, err)
+	for _, approval := range approvals {
+		if approval.Key == rpctest.DeriveKey("governance", 0).GetPublicKey() {
+			approval.Signature[0] ^= 1
+		}
+		file.AddApproval(approval)
+	}
+	testutil.RequireNoError(t, file.createFile(damaged))
+	f.expectText(true, "has 1 signature", "governance", "sign", damaged)
+	f.expectText(false, "(under_signed)", "governance", "submit", damaged, "--node", f.url)
+	f.expectText(true, "with 1 signature. It began epoch 1.", "governance", "submit", change, damaged, "--node", f.url)
+}
+
+func TestProposeReportsWhenTheChurnLimitPermitsAChange(t *testing.T) {
+	f, directory := newFixture(t), t.TempDir()
+	propose := func(name string, arguments ...string) []string {
+		return append([]string{"governance", "propose", "--node", f.url, "--allow-heavy-validator", "--out", filepath.Join(directory, name)}, arguments...)
+	}
+	// The period permits the weight 4 to join, of which this change uses 3.
+	f.ledger.AdvanceTime(0)
+	f.ledger.ApplyActions(t, membership.Action{Kind: membership.SetWeight, Name: "v0", Weight: 4})
+	periodEnd := membership.FormatSeconds(f.ledger.GetHistory().GetLatest().State.GetChurnPeriodEnd())
+	if output, err := f.runCommand(propose("now.json", "--set-weight", "v1=2")...); err != nil || strings.Contains(output, "churn") {
+		t.Errorf("a change within the limit gives %q with error %v, expected no delay", output, err)
+	}
+	f.expectText(true, "The churn limit refuses it before "+periodEnd, propose("later.json", "--set-weight", "v1=3")...)
+	f.expectText(false, "(churn_limit)", propose("expired.json", "--set-weight", "v1=3", "--expires-in", "1h")...)
+	f.expectText(false, "(churn_limit)", propose("never.json", "--set-weight", "v1=9")...)
+}
+
 // absentBackend has one inactive validator. Like an observer, it accepts the first change without applying it.
 type absentBackend struct {
 	*rpctest.Chain

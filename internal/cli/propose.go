@@ -141,7 +141,7 @@ func newProposeCommand() *cobra.Command {
 			if *isHalt {
 				file.Actions = append(file.Actions, membership.Action{Kind: membership.Halt})
 			}
-			next, err := previewChange(governed.getState(), file.Change)
+			next, notBefore, err := previewChange(governed.getState(), file.Change, uint64(time.Now().Unix()))
 			if err == nil && !*allowsHeavyValidator {
 				err = checkNoNewHeavyValidator(governed.getState(), next)
 			}
@@ -154,28 +154,35 @@ func newProposeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return current.printChange(file.ChainID, &file.Change, nil)
+			output := describeChange(file.ChainID, &file.Change, nil)
+			if notBefore != 0 {
+				output.NotBefore = membership.FormatSeconds(notBefore)
+			}
+			return current.printOutput(output, "%s", output)
 		})
 	}
 	return command
 }
 
-// previewChange applies a governance change as if every key had signed it and every validator were active.
-// The churn limit is checked for the change's expiry, since the signatures may take until then.
-func previewChange(state *membership.State, change membership.Change) (*membership.State, error) {
-	signers := state.Governance.Keys
-	if state.Governance.IsZero() {
-		signers = state.Network.Validators.Keys
-	}
-	for _, key := range signers {
-		if key != chain.VacantKey {
-			change.AddApproval(membership.Approval{Key: key})
-		}
+// previewChange applies a governance change as if every key had signed it and every validator were active. It does so at
+// the earliest time at which the churn limit permits: now, or else at notBefore, the end of the period. Times are Unix seconds.
+func previewChange(state *membership.State, change membership.Change, now uint64) (_ *membership.State, notBefore uint64, _ error) {
+	for _, key := range state.ListSigners(&change) {
+		change.AddApproval(membership.Approval{Key: key})
 	}
 	count := len(state.Members)
-	return state.Apply([]*membership.Change{&change}, membership.Context{
-		Time: 1000 * chain.Timestamp(change.ExpiresAt), Banned: make([]bool, count), Active: slices.Repeat([]bool{true}, count),
-	})
+	applyAt := func(seconds uint64) (*membership.State, error) {
+		return state.Apply([]*membership.Change{&change}, membership.Context{
+			Time: 1000 * chain.Timestamp(seconds), Banned: make([]bool, count), Active: slices.Repeat([]bool{true}, count),
+		})
+	}
+	next, err := applyAt(min(now, change.ExpiresAt))
+	refusal, isRefused := errors.AsType[*membership.Refusal](err)
+	if periodEnd := state.GetChurnPeriodEnd(); isRefused && refusal.Cause == membership.CauseChurnLimit && now < periodEnd && periodEnd <= change.ExpiresAt {
+		next, err = applyAt(periodEnd)
+		return next, periodEnd, err
+	}
+	return next, 0, err
 }
 
 // checkTreasury fails if the treasury could not pay the spends of next now, or if their chain halts first.

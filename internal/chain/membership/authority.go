@@ -7,6 +7,36 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
+// ListSigners returns the keys whose signatures count for change.
+func (s *State) ListSigners(change *Change) []chain.PublicKey {
+	if !change.IsOperatorChange() && !s.Governance.IsZero() {
+		return s.Governance.Keys
+	}
+	var signers []chain.PublicKey
+	for index := range s.Members {
+		member := &s.Members[index]
+		if !change.IsOperatorChange() && member.Weight != 0 {
+			signers = append(signers, member.Key)
+		} else if member.Key == change.ValidatorKey {
+			return member.listSigners(&change.Actions[0])
+		}
+	}
+	return signers
+}
+
+// listSigners returns the keys that must all sign an operator's action.
+func (m *Member) listSigners(action *Action) []chain.PublicKey {
+	switch action.Kind {
+	case SetOperatorKey:
+		return []chain.PublicKey{m.Key}
+	case RotateKey:
+		// Without the new key's signature, an operator could take the key of a validator that is about to be added.
+		return []chain.PublicKey{m.OperatorKey, action.Key}
+	default:
+		return []chain.PublicKey{m.OperatorKey}
+	}
+}
+
 // checkGovernanceAuthority refuses every signature of a foreign key, so that nobody can pad a change.
 func (d *draft) checkGovernanceAuthority(change *Change) error {
 	switch {
@@ -67,17 +97,12 @@ func (d *draft) checkOperatorAuthority(change *Change) error {
 		return refuse(CauseConflict, "no validator has the name %s and the consensus key %s", action.Name, change.ValidatorKey)
 	}
 	member := &d.Members[index]
-	signers := []chain.PublicKey{member.OperatorKey}
+	signers := member.listSigners(action)
 	switch {
 	case action.Kind == SetOperatorKey && member.OperatorKey != zeroKey:
 		return refuse(CauseReplayed, "validator %s already has an operator key, which only %s replaces", member.Name, ReinstateValidator)
-	case action.Kind == SetOperatorKey:
-		signers[0] = member.Key
-	case member.OperatorKey == zeroKey:
+	case action.Kind != SetOperatorKey && member.OperatorKey == zeroKey:
 		return refuse(CauseUnderSigned, "validator %s has no operator key; set one with %s", member.Name, SetOperatorKey)
-	case action.Kind == RotateKey:
-		// Without the new key's signature, an operator could take the key of a validator that is about to be added.
-		signers = append(signers, action.Key)
 	}
 	if action.Key == member.OperatorKey && action.Kind == RotateKey || action.OperatorKey == member.Key {
 		return refuse(CauseConflict, "the operator key and the consensus key must differ")

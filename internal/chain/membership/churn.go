@@ -38,6 +38,9 @@ type churnBudget struct {
 	added, removed chain.Weight
 }
 
+// GetChurnPeriodEnd returns the time, in Unix seconds, at which the governance keys get a new churn budget.
+func (s *State) GetChurnPeriodEnd() uint64 { return s.governanceChurn.periodEnd }
+
 // spendChurn applies the limit to usage, the churn of one change of members at the time now.
 func (b *churnBudget) spendChurn(usage churn, members []Member, now uint64, parameters *chain.Parameters) error {
 	isExempt := false
