@@ -10,7 +10,7 @@ type Parameters struct {
 	MaxPayloadBytes uint32 `json:"max_payload_bytes"`
 	// MinimumBalance is the smallest amount that creates an account.
 	MinimumBalance uint64 `json:"minimum_balance"`
-	// LockMinimumBalance keeps MinimumBalance in each account that a transfer created.
+	// LockMinimumBalance keeps the lowest MinimumBalance that the chain has had in each account that a transfer created.
 	LockMinimumBalance bool `json:"lock_minimum_balance,omitempty"`
 	// SnapshotInterval is the number of blocks between ledger snapshots.
 	SnapshotInterval Height `json:"snapshot_interval"`

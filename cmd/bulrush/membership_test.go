@@ -129,6 +129,22 @@ func TestValidatorsKeysAndParametersChangeOnALiveChain(t *testing.T) {
 	for _, address := range []string{recipient, transfer.TreasuryAddress.String()} {
 		w.runCommand("statement %s --node %s --genesis net/genesis.json", address, archiveURL)
 	}
+
+	// A higher minimum balance locks no further funds of an existing account.
+	w.applyChange(archiveURL, "minimum.json", "--set-parameter minimum_balance=100000")
+	payment := w.requireTransfer(archiveURL, "payee.key", manifest.Accounts[0].Address, 1)
+	w.requireFailure("below_minimum_balance", "transfer --node %s --key %s --to %s --amount 5000", archiveURL, keyFile, w.runCommand("keygen --out small.key"))
+
 	w.applyChange(archiveURL, "halt.json", "--halt")
-	w.waitForStatus(joinerURL, "halted", 0)
+	for _, url := range []string{joinerURL, archiveURL} {
+		w.waitForStatus(url, "halted", 0)
+		output := w.runCommand("account %s --node %s --genesis net/genesis.json --json", recipient, url)
+		if !strings.Contains(output, `"balance":5000,"spendable_balance":4000`) {
+			t.Errorf("%s gives %s, expected the balance 5000, of which 4000 is spendable", url, output)
+		}
+	}
+	if output := w.runCommand("statement %s --node %s --genesis net/genesis.json --json", recipient, archiveURL); !strings.Contains(output, payment.ID) {
+		t.Errorf("the statement of the halted chain lacks transfer %s:\n%s", payment.ID, output)
+	}
+	w.requireFailure("halted", "transfer --node %s --key %s --to %s --amount 1 --timeout 2s", archiveURL, keyFile, recipient)
 }

@@ -108,6 +108,8 @@ type Network struct {
 	StartTime Timestamp
 	// IsHalted is set if governance has ended the chain, so that the epoch has no blocks.
 	IsHalted bool
+	// LowestMinimumBalance is the lowest Parameters.MinimumBalance of this epoch and all earlier ones.
+	LowestMinimumBalance uint64
 	// Previous is the epoch before. Through it, the latest epoch decodes all stored data.
 	Previous *Network
 	// RotatedIndexes lists the validators whose operators have replaced their keys of the previous epoch.
@@ -122,6 +124,11 @@ type Network struct {
 
 // GetEpochHash returns EpochHash, or the hash of the validator set in epoch 0.
 func (n *Network) GetEpochHash() Hash { return cmp.Or(n.EpochHash, n.Validators.Hash) }
+
+// GetLowestMinimumBalance returns LowestMinimumBalance, or Parameters.MinimumBalance in epoch 0.
+func (n *Network) GetLowestMinimumBalance() uint64 {
+	return cmp.Or(n.LowestMinimumBalance, n.Parameters.MinimumBalance)
+}
 
 // GetLatest returns the latest epoch that the node knows, for a component that outlives epochs. Without Latest it returns n.
 func (n *Network) GetLatest() *Network {

@@ -23,8 +23,11 @@ func (s *Service) ConfirmReads(sequence uint64) {
 // WaitForNewBlocks implements api.DataBackend. It returns once the read index has confirmed that the node holds
 // every transfer that was final at the call, and waits for at most api.DefaultTimeout.
 func (s *Service) WaitForNewBlocks(ctx context.Context) error {
-	reason := s.report.Load().refusalReason
-	if reason != "" {
+	initial := s.report.Load()
+	reason := initial.refusalReason
+	if initial.hasLastBlock {
+		return nil
+	} else if reason != "" {
 		return &api.UnavailableError{Reason: reason}
 	}
 	waitContext, cancel := context.WithTimeout(ctx, api.DefaultTimeout)

@@ -18,7 +18,7 @@ func (s *Service) waitForReport(ctx context.Context, isReached func(current *rep
 		if isReached(current) {
 			return true
 		}
-		unavailable = current.checkReadable()
+		unavailable = current.checkFollowing()
 		return unavailable != nil
 	})
 	return cmp.Or(err, unavailable)
@@ -46,7 +46,7 @@ func (s *Service) WaitForHeightStatus(ctx context.Context, threshold chain.Perce
 		return api.HeightUnknown, current.checkReadable()
 	case current.heights[threshold] < current.lostHeight:
 		return api.HeightUnknown, errThresholdNotRegained
-	case current.continuity != replica.ContinuityVerified || current.refusalReason != "":
+	case !current.hasLastBlock && (current.continuity != replica.ContinuityVerified || current.refusalReason != ""):
 		return api.HeightStale, nil
 	}
 	return api.HeightCurrent, nil

@@ -131,9 +131,13 @@ type report struct {
 	lostHeight chain.Height
 	// confirmedReadSequence is the highest argument of ConfirmReads.
 	confirmedReadSequence uint64
+	// hasLastBlock is set if governance has halted the chain and heights covers all its blocks, so no read can be outdated.
+	hasLastBlock bool
+	// isClosed is set once the store and the ledger may be closed.
+	isClosed bool
 }
 
-// getUnavailableReason returns why the node must not serve reads, or "".
+// getUnavailableReason returns why the node does not follow the chain, or "".
 func (r *report) getUnavailableReason() api.Reason {
 	if r.continuity != replica.ContinuityVerified || r.refusalReason == api.ReasonCatchingUp || r.refusalReason == api.ReasonHalted {
 		return cmp.Or(r.refusalReason, api.ReasonCatchingUp)
@@ -143,6 +147,14 @@ func (r *report) getUnavailableReason() api.Reason {
 
 // checkReadable returns an *api.UnavailableError if the node must not serve reads.
 func (r *report) checkReadable() error {
+	if r.hasLastBlock {
+		return nil
+	}
+	return r.checkFollowing()
+}
+
+// checkFollowing returns an *api.UnavailableError if a wait for a later block would be futile.
+func (r *report) checkFollowing() error {
 	if reason := r.getUnavailableReason(); reason != "" {
 		return &api.UnavailableError{Reason: reason}
 	}
@@ -243,7 +255,7 @@ func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
 // Close responds to every waiting client with unknown and closes the indexes. It
 // must precede the closing of the store and the ledger.
 func (s *Service) Close() (err error) {
-	s.OnState(replica.StateHalted)
+	s.updateReport(func(next *report) { next.refusalReason, next.isClosed = api.ReasonHalted, true })
 	s.waiters.stopDispatcher()
 	s.forEachIndex(func(index *blockindex.Index) { err = errors.Join(err, index.Close()) })
 	return err
@@ -326,6 +338,8 @@ func (s *Service) updateReport(update func(next *report)) {
 	s.reportMutex.Lock()
 	next := *s.report.Load()
 	update(&next)
+	network := s.config.Network.GetLatest()
+	next.hasLastBlock = network.IsHalted && next.heights[chain.NetworkThreshold]+1 >= network.FirstHeight && !next.isClosed
 	s.report.Store(&next)
 	s.reportMutex.Unlock()
 	s.reportChanged.Broadcast()

@@ -39,6 +39,18 @@ A commit names its epoch. Without that, a certificate of a later set with mostly
 A published key signs such a transfer, so the batched signature checks in the pool, the ledger and clients have no exception. The pool sees no sender for an unapproved one, but the whole
 balance for both: a leader reads a sender's funds from its first candidate, so a balance of 0 for forged ones would have let any forwarder censor the spend.
 
+## What an operator met afterwards
+
+| problem | options | choice |
+| --- | --- | --- |
+| A halted chain refused every read, like a node that contradicts its chain. | A new node state, in the API, the metrics and the alerts; or a condition on reads | A node that has reported the last block passes the read index at once, since no later block can exist. Clients exempt that block from their age limit, after they verify the halt. |
+| Raising `minimum_balance` locked more of every account, and froze those below the new value. | Store the locked amount's version in each record; or lock the lowest value so far | The lowest value. It needs no state, so proofs, snapshots and the roll-forward stay as they are. The price is that a raise does not make accounts dearer to keep, only to open; `transfer_fee` does that. The first option was not built. |
+| One signature by a wrong key made the chain refuse a change file for good. | Let the chain skip it; or remove it before the submission | The command removes it, with a warning. On the chain, anyone could pad a change with such signatures. |
+| `propose` tested the churn limit at the expiry, a week later, so it accepted changes that `submit` then refused. | Test the present only; or the first time that fits | The present, and then the end of the period, which the output names. Signatures can take longer than a period. |
+
+The container build file has not been built, for lack of a container engine. Its commands were run by hand instead: the static executable initialized a home and finalized
+a transfer as user 65532 in an otherwise empty root directory, with a key of mode 0440 that root owned.
+
 ## Addresses
 
 Flooding a record takes 90,000 messages at 300 validators, and a start has 300 records. Instead each hello carries the sender's record, and each node sends the hash of its table,

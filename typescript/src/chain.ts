@@ -55,6 +55,13 @@ export class ChainReader {
     return commits[0];
   }
 
+  /** Reports whether a certified change has halted the chain after the block at height. */
+  async isLastBlock(height: number): Promise<boolean> {
+    await (this.#confirmation ??= this.#confirmLatestEpoch());
+    const { isHalted, firstHeight } = this.network.epochs.at(-1)!;
+    return isHalted && firstHeight === height + 1;
+  }
+
   async #fetchTransitions(source: ApiNode, firstEpoch: number, signal?: AbortSignal): Promise<void> {
     const { transitions, latestEpoch } = await source.service.listTransitions({ firstEpoch }, { signal });
     await addTransitions(this.network, firstEpoch, transitions);

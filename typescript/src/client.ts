@@ -95,7 +95,7 @@ export class Client {
       return verifyAccountProof(commit, publicKey, proof);
     }, { signal, initialCount: CONFIRMATION_COUNT });
     const latest = states.reduce((highest, state) => (state.height > highest.height ? state : highest));
-    if (startMs - latest.timeMs > this.#maxBlockAgeMs) {
+    if (startMs - latest.timeMs > this.#maxBlockAgeMs && !(await this.#chain.isLastBlock(latest.height))) {
       throw new Error(`no responding node follows the chain: block ${latest.height} is over ${this.#maxBlockAgeMs} ms older than the local clock`);
     }
     return summarizeAccount(this.network, publicKey, latest);

@@ -32,7 +32,8 @@ export interface Epoch {
   readonly firstHeight: number;
   readonly isHalted: boolean;
   readonly fee: number;
-  readonly minimumBalance: number;
+  /** The lowest minimum_balance of this epoch and all earlier ones, which is the amount that locksMinimumBalance locks. */
+  readonly lowestMinimumBalance: number;
   /** The lowest threshold of the transitions that lead here. No proof of this epoch reaches more. */
   readonly thresholdLimit: number;
   /** The encoded transition from the previous epoch. It is empty in the first. */
@@ -106,7 +107,7 @@ export function parseGenesis(contents: string): Network {
     trustPeriodMs: 1000 * (getParameter("trust_period_seconds") || DEFAULT_TRUST_PERIOD_SECONDS),
     epochs: [{
       hash: computeHash(Domain.validatorSet, ...validators.flatMap(({ key, weight }) => [key, encodeUnsigned(8, weight)])),
-      validators, firstEra: 0, firstHeight: 0, isHalted: false, fee: getParameter("transfer_fee"), minimumBalance: getParameter("minimum_balance"),
+      validators, firstEra: 0, firstHeight: 0, isHalted: false, fee: getParameter("transfer_fee"), lowestMinimumBalance: getParameter("minimum_balance"),
       thresholdLimit: MAX_THRESHOLD_PERCENT, transition: new Uint8Array(),
     }],
   };

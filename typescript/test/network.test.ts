@@ -121,7 +121,7 @@ test("concurrent runs after a proved expiry share one successor", async () => {
   assert.equal(new Set(results.map(({ status, id }) => `${status} ${id}`)).size, 1);
   assert.deepEqual(readdirSync(directory).sort(), ["0.json", "1.json"]);
   const { balance, spendableBalance } = await client.getAccount(sender.address);
-  assert.deepEqual([balance, spendableBalance], [9000 - 1001, 9000 - 1001 - network.epochs[0].minimumBalance]);
+  assert.deepEqual([balance, spendableBalance], [9000 - 1001, 9000 - 1001 - network.epochs[0].lowestMinimumBalance]);
 });
 
 test("two nodes cannot hide or forge a deposit, and a reference arrives unchanged", async () => {

@@ -76,6 +76,7 @@ func linkEpoch(previous, next *chain.Network, step []byte) *chain.Network {
 	previousHash := previous.GetEpochHash()
 	next.Previous, next.RotatedIndexes, next.Membership = previous, nil, nil
 	next.Epoch, next.EpochHash = previous.Epoch+1, chain.HashParts(chain.DomainEpoch, previous.ChainID[:], previousHash[:], step)
+	next.LowestMinimumBalance = min(previous.GetLowestMinimumBalance(), next.Parameters.MinimumBalance)
 	if next.Validators.Hash == previous.Validators.Hash {
 		next.Validators = previous.Validators
 	}

@@ -18,11 +18,11 @@ const baseSealLimit = 16384
 
 // getSpendable returns the part of balance that the account at index may send in the latest epoch.
 func (l *Ledger) getSpendable(address *chain.PublicKey, index AccountIndex, balance uint64) uint64 {
-	return l.computeSpendable(&l.config.Network.GetLatest().Parameters, address, index, balance)
+	return l.computeSpendable(l.config.Network.GetLatest(), address, index, balance)
 }
 
-func (l *Ledger) computeSpendable(parameters *chain.Parameters, address *chain.PublicKey, index AccountIndex, balance uint64) uint64 {
-	return transfer.ComputeSpendable(parameters, address, uint64(index) < l.config.GenesisCount, balance)
+func (l *Ledger) computeSpendable(network *chain.Network, address *chain.PublicKey, index AccountIndex, balance uint64) uint64 {
+	return transfer.ComputeSpendable(network, address, uint64(index) < l.config.GenesisCount, balance)
 }
 
 // applyEntries replaces v.changes and v.replay by the effects of a block with entries, and returns their outcomes.
@@ -82,7 +82,7 @@ func (v *blockView) isOrderable(number int, entry *Entry) bool {
 }
 
 func (v *blockView) getSpendable(position int, address *chain.PublicKey) uint64 {
-	return v.ledger.computeSpendable(v.parameters, address, v.changes.indexes[position], v.changes.records[position].balance)
+	return v.ledger.computeSpendable(v.network, address, v.changes.indexes[position], v.changes.records[position].balance)
 }
 
 // applyEntry executes the entry with number under rules version 2. An entry with a nonce counts as expired.

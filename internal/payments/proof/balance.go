@@ -123,7 +123,7 @@ func (b *Balance) deriveState(
 
 // SummarizeAccount returns the proved state of address with its locked balance.
 func SummarizeAccount(network *chain.Network, address chain.PublicKey, state *accountproof.Account) api.Account {
-	spendable := transfer.ComputeSpendable(&network.FindByHeight(state.Height+1).Parameters, &address, state.IsGenesisAccount, state.Balance)
+	spendable := transfer.ComputeSpendable(network.FindByHeight(state.Height+1), &address, state.IsGenesisAccount, state.Balance)
 	return api.Account{
 		Exists: state.Exists, Balance: state.Balance, LockedBalance: state.Balance - spendable,
 		EntryCount: state.EntryCount, Height: state.Height, Time: state.Time,

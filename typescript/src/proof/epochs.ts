@@ -31,12 +31,12 @@ export interface ProvedCommit extends Commit {
 
 function readStep(reader: Reader, previous: Epoch) {
   const start = { firstEra: reader.readUnsigned(8), firstHeight: reader.readUnsigned(8), startTimeMs: reader.readUnsigned(8), isHalted: reader.readBool() };
-  const [fee = previous.fee, minimumBalance = previous.minimumBalance] = reader.readList(MAX_PARAMETER_COUNT, () => reader.readVarint(Infinity));
+  const [fee = previous.fee, minimumBalance = Infinity] = reader.readList(MAX_PARAMETER_COUNT, () => reader.readVarint(Infinity));
   const validators = reader.readList(MAX_VALIDATOR_COUNT, (index) => ({
     key: reader.readBool() ? reader.readHash() : previous.validators[index]?.key ?? new Uint8Array(HASH_BYTES), weight: reader.readVarint(),
   }));
   reader.readPrefixed(); // The changes, whose result the other fields state.
-  return { ...start, fee, minimumBalance, validators };
+  return { ...start, fee, lowestMinimumBalance: Math.min(minimumBalance, previous.lowestMinimumBalance), validators };
 }
 
 async function deriveEpoch({ chainId }: Network, previous: Epoch, previousIndex: number, transition: Uint8Array): Promise<Epoch> {

@@ -48,7 +48,7 @@ interface Cutoff {
 }
 
 export function summarizeAccount(network: Network, publicKey: Uint8Array, { isGenesisAccount, ...state }: AccountState): Account {
-  const lockedBalance = network.locksMinimumBalance && !isGenesisAccount ? findEpoch(network, state.height + 1).minimumBalance : 0;
+  const lockedBalance = network.locksMinimumBalance && !isGenesisAccount ? findEpoch(network, state.height + 1).lowestMinimumBalance : 0;
   return { address: formatAddress(network, publicKey), ...state, spendableBalance: equalBytes(publicKey, TREASURY) ? 0 : Math.max(0, state.balance - lockedBalance) };
 }
 
