@@ -311,6 +311,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A restore hid the last reported block of a lost log](bugs/restore-after-a-lost-log.md)
 - [A restore among many silent peers never finished](bugs/restore-among-silent-peers.md)
 - [A restored home signed twice](bugs/restored-home-signs-twice.md)
+- [Retired keys could prove a result for a new transfer](bugs/retired-keys-proved-new-results.md)
 - [A node retracted final blocks after a restart or in catch-up](bugs/retracted-final-heights.md)
 - [`transfer --nonce` paid twice after an export](bugs/retry-after-an-export.md)
 - [The retry of a pruned payment never reached the archive](bugs/retry-never-reached-the-archive.md)

@@ -3,16 +3,18 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"math"
 )
 
 // ErrLaterEpoch is wrapped by the error about a commit that is in, or announces, an epoch after the known ones.
 var ErrLaterEpoch = errors.New("unknown epoch")
 
 // FindSigners returns the epoch whose validators may sign commit in era. n is the latest known epoch.
-// So a retired set certifies no block after its last one, and no set certifies one for a set with similar keys.
+// So a retired set certifies no block with a later height, era or time than its last one,
+// and no set certifies one for a set with similar keys.
 func (n *Network) FindSigners(commit *Commit, era Era) (*Network, error) {
 	signers, next := n.FindByHeight(commit.Height), n.FindByHeight(commit.Height+1)
-	isInEpoch := commit.Epoch == signers.Epoch && !signers.IsHalted && n.FindByEra(era) == signers
+	isInEpoch := commit.Epoch == signers.Epoch && !signers.IsHalted && n.FindByEra(era) == signers && commit.Time <= n.getEndTime(signers)
 	hasKnownSuccessor := !commit.IsExtended || commit.NextEpochHash == next.GetEpochHash()
 	switch {
 	case isInEpoch && hasKnownSuccessor:
@@ -22,6 +24,15 @@ func (n *Network) FindSigners(commit *Commit, era Era) (*Network, error) {
 	}
 	return nil, fmt.Errorf("%w: the commit at height %d, signed in era %d, is not in epoch %d; its signers are retired or on another branch",
 		ErrInvalid, commit.Height, era, commit.Epoch)
+}
+
+// getEndTime returns the time of the last block of epoch, or the highest time if epoch is n.
+func (n *Network) getEndTime(epoch *Network) Timestamp {
+	endTime := Timestamp(math.MaxUint64)
+	for ; n != epoch; n = n.Previous {
+		endTime = n.StartTime
+	}
+	return endTime
 }
 
 func (n *Network) findCertificateSigners(certificate *Certificate) (*Network, error) {

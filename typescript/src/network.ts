@@ -30,6 +30,8 @@ export interface Epoch {
   readonly validators: readonly Validator[];
   readonly firstEra: number;
   readonly firstHeight: number;
+  /** The time of the previous epoch's last block. */
+  readonly startTimeMs: number;
   readonly isHalted: boolean;
   readonly fee: number;
   /** The lowest minimum_balance of this epoch and all earlier ones, which is the amount that locksMinimumBalance locks. */
@@ -107,7 +109,8 @@ export function parseGenesis(contents: string): Network {
     trustPeriodMs: 1000 * (getParameter("trust_period_seconds") || DEFAULT_TRUST_PERIOD_SECONDS),
     epochs: [{
       hash: computeHash(Domain.validatorSet, ...validators.flatMap(({ key, weight }) => [key, encodeUnsigned(8, weight)])),
-      validators, firstEra: 0, firstHeight: 0, isHalted: false, fee: getParameter("transfer_fee"), lowestMinimumBalance: getParameter("minimum_balance"),
+      validators, firstEra: 0, firstHeight: 0, startTimeMs: 0, isHalted: false,
+      fee: getParameter("transfer_fee"), lowestMinimumBalance: getParameter("minimum_balance"),
       thresholdLimit: MAX_THRESHOLD_PERCENT, transition: new Uint8Array(),
     }],
   };

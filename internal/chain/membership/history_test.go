@@ -83,6 +83,8 @@ func TestRetiredQuorumCertifiesNoLaterBlock(t *testing.T) {
 	addTransition(t, history, next, 20)
 	requireThreshold(t, history, lastCertificate, 66)
 	firstHeight, firstEra := next.Network.FirstHeight, next.Network.FirstEra
+	laterCommit := BuildCommit(retired, 5)
+	laterCommit.Time = next.Network.StartTime + 1
 	for name, forged := range map[string]*chain.Certificate{
 		"later height":         Certify(retired, BuildCommit(retired, firstHeight), 1, chain.Hash{}, 20),
 		"later era":            Certify(retired, BuildCommit(retired, 5), firstEra, chain.Hash{}, 20),
@@ -90,6 +92,7 @@ func TestRetiredQuorumCertifiesNoLaterBlock(t *testing.T) {
 		"commit of old rules":  Certify(retired, chain.Commit{Height: firstHeight}, 1, chain.Hash{}, 20),
 		"commit of new epoch":  Certify(retired, BuildCommit(next.Network, firstHeight), firstEra, chain.Hash{}, 20),
 		"new set, early block": Certify(next.Network, BuildCommit(next.Network, firstHeight-1), firstEra, chain.Hash{}, 20),
+		"later time":           Certify(retired, laterCommit, 1, chain.Hash{}, 20),
 		"no signers":           {Commit: BuildCommit(retired, 5)},
 	} {
 		t.Run(name, func(t *testing.T) { requireInvalid(t, history, forged) })

@@ -44,6 +44,9 @@ func VerifyExpiry(chainID chain.Hash, commit *chain.Commit, expired *transfer.Tr
 	case expired.HasNonce():
 		// Seals list only transfers without nonces, so every other one is absent.
 		return fmt.Errorf("%w: a transfer with a nonce has no expiry", chain.ErrInvalid)
+	case !expired.IsExpired(commit.Time):
+		// As in VerifyWindow, this excludes the keys of a set that has retired before.
+		return fmt.Errorf("%w: the block at height %d has the time %d ms, before expires_at %d", chain.ErrInvalid, commit.Height, commit.Time, expired.ExpiresAt)
 	}
 	return absence.Verify(chainID, commit.SealRoot, expired.GetKey(expired.ComputeID(chainID)))
 }

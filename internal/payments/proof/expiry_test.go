@@ -22,7 +22,7 @@ func TestEveryLinkOfAnExpiryIsVerified(t *testing.T) {
 		KeyRange: transfer.KeyRange{End: transfer.Key{ExpiresAt: ordered.ExpiresAt + 1}},
 		Keys:     []transfer.Key{ordered.GetKey(ordered.ComputeID(chainID))},
 	})
-	commit := chain.Commit{Height: 1, IsExtended: true, SealRoot: seal.GetRoot()}
+	commit := chain.Commit{Height: 1, IsExtended: true, Time: 1000 * chain.Timestamp(ordered.ExpiresAt+1), SealRoot: seal.GetRoot()}
 	for name, change := range map[string]func(*proof.Expiry){
 		"":                 func(*proof.Expiry) {},
 		"ordered transfer": func(e *proof.Expiry) { e.Transfer = ordered },
@@ -35,7 +35,7 @@ func TestEveryLinkOfAnExpiryIsVerified(t *testing.T) {
 		"no certificate":   func(e *proof.Expiry) { e.Chain.Certificate = nil },
 		"half the weight":  func(e *proof.Expiry) { e.Chain.Certificate = ledger.Certify(commit, 2) },
 		"unlinked commit": func(e *proof.Expiry) {
-			e.Chain = api.CommitChain{Commits: []chain.Commit{commit}, Certificate: ledger.Certify(chain.Commit{Height: 2}, 4)}
+			e.Chain = api.CommitChain{Commits: []chain.Commit{commit}, Certificate: ledger.Certify(chain.Commit{Height: 2, IsExtended: true, Time: commit.Time}, 4)}
 		},
 	} {
 		changed := proof.Expiry{Transfer: expired, Chain: api.CommitChain{Certificate: ledger.Certify(commit, 4)}}

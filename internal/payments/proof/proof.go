@@ -41,7 +41,22 @@ func (p *Proof) Verify(history *membership.History, minimumThreshold chain.Perce
 	if err := VerifyInclusion(GetFirstCommit(&p.Chain), p.ID, p.Outcome, p.Position, p.Path); err != nil {
 		return 0, err
 	}
+	if p.Transfer != nil {
+		if err := VerifyWindow(history.GetGenesis(), GetFirstCommit(&p.Chain), p.Transfer); err != nil {
+			return 0, err
+		}
+	}
 	return VerifyCommitChain(history, &p.Chain, minimumThreshold)
+}
+
+// VerifyWindow checks that the time of commit does not precede the window of ordered. The commits of a
+// retired set end at a known time, so its keys cannot prove a result for a transfer that was made after that.
+func VerifyWindow(network *chain.Network, commit *chain.Commit, ordered *transfer.Transfer) error {
+	if ordered.IsEarly(commit.Time, network.Parameters.GetExpiryWindowSeconds()) {
+		return fmt.Errorf("%w: the block at height %d has the time %d ms, before the window of a transfer with expires_at %d",
+			chain.ErrInvalid, commit.Height, commit.Time, ordered.ExpiresAt)
+	}
+	return nil
 }
 
 // GetFirstCommit returns the lowest commit of commitChain.
@@ -81,7 +96,7 @@ func VerifyCommitChain(history *membership.History, commitChain *api.CommitChain
 func VerifyLinks(commits []chain.Commit, successor *chain.Commit) error {
 	for index := len(commits) - 1; index >= 0; index-- {
 		commit := &commits[index]
-		if commit.Height+1 != successor.Height || commit.ComputeHash() != successor.Previous {
+		if commit.Height+1 != successor.Height || commit.Time > successor.Time || commit.ComputeHash() != successor.Previous {
 			return fmt.Errorf("%w: the commit at height %d is not the predecessor of the commit at height %d", chain.ErrInvalid, commit.Height, successor.Height)
 		}
 		successor = commit

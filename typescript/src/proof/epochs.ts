@@ -84,7 +84,8 @@ function getEpoch(network: Network, { epochIndex }: Commit): Epoch {
 /** Returns the epoch whose validators may sign commit in era. */
 function findSigners(network: Network, { commit, era }: SignedCommit): Epoch {
   const [epoch, next] = [getEpoch(network, commit), network.epochs[commit.epochIndex + 1]];
-  const isInEpoch = !epoch.isHalted && era >= epoch.firstEra && commit.height >= epoch.firstHeight && (!next || (era < next.firstEra && commit.height < next.firstHeight));
+  const precedesNext = !next || (era < next.firstEra && commit.height < next.firstHeight && commit.timeMs <= next.startTimeMs);
+  const isInEpoch = !epoch.isHalted && era >= epoch.firstEra && commit.height >= epoch.firstHeight && precedesNext;
   // The proof of an epoch's last block can precede the transition that it announces.
   const hasExpectedHash = !next || !commit.nextEpochHash || equalBytes(commit.nextEpochHash, commit.height + 1 === next.firstHeight ? next.hash : epoch.hash);
   requireCondition(isInEpoch && hasExpectedHash, `the signers of the commit at height ${commit.height} are retired or on another branch`);
@@ -100,7 +101,8 @@ export async function verifyCommitChain(network: Network, chain: CommitChain, mi
   const commits = [...chain.commits.map((bytes) => decodeBytes("commit", bytes, readCommit)), signed.commit];
   for (const [index, commit] of commits.slice(1).entries()) {
     const previous = commits[index]!;
-    requireCondition(previous.height + 1 === commit.height && equalBytes(previous.hash, commit.previousHash), `the commit at height ${commit.height} does not follow the one before it`);
+    const isSuccessor = previous.height + 1 === commit.height && previous.timeMs <= commit.timeMs && equalBytes(previous.hash, commit.previousHash);
+    requireCondition(isSuccessor, `the commit at height ${commit.height} does not follow the one before it`);
   }
   const epoch = findSigners(network, signed);
   const thresholdPercent = Math.min(await signed.verifySigners(epoch.validators), epoch.thresholdLimit);

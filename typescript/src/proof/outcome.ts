@@ -70,6 +70,9 @@ export function verifyInclusion(network: Network, commit: ProvedCommit, { transf
   const leaf = computeHash(Domain.leaf, computeTransferId(network.chainId, transfer), Uint8Array.of(outcomeIndex + 1));
   const { height, timeMs, thresholdPercent, outcomeCount, outcomeRoot } = commit;
   requireCondition(equalBytes(computePathRoot(leaf, index, outcomeCount, path), outcomeRoot), `the transfer is not at height ${height}, index ${index}`);
+  // The commits of a retired set end at a known time, so its keys cannot prove a result for a later transfer.
+  const isEarly = "expiresAt" in transfer && timeMs / 1000 + network.windowSeconds < transfer.expiresAt;
+  requireCondition(!isEarly, `the block at height ${height} precedes the transfer's window`);
   return {
     status: "final", outcome: OUTCOMES[outcomeIndex]!, ...summarizeTransfer(network, transfer), fee: getFee(network, commit), height, index, timeMs, thresholdPercent,
   };
@@ -79,6 +82,7 @@ export function verifyInclusion(network: Network, commit: ProvedCommit, { transf
 export async function verifyAbsence(network: Network, commit: ProvedCommit, signed: SignedTransfer, absence: Uint8Array): Promise<ExpiredResult> {
   const { height, timeMs, thresholdPercent, sealRoot } = commit;
   requireCondition(thresholdPercent >= DEFAULT_THRESHOLD_PERCENT, `the expiry reaches ${thresholdPercent}%, expected at least ${DEFAULT_THRESHOLD_PERCENT}%`);
+  requireCondition(timeMs / 1000 >= signed.expiresAt, `the block at height ${height} precedes the transfer's expiry`);
   await verifyTransferSignature(network.chainId, signed);
   const key = concatBytes(encodeUnsigned(8, signed.expiresAt), computeTransferId(network.chainId, signed));
   const { start, end, orderedKeys, index, count, path } = decodeBytes("expiry proof", absence, (reader) => ({
