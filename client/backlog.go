@@ -8,7 +8,7 @@ import (
 
 // Transfers for which no node has space wait in one backlog, and leave it oldest first, whatever their sender.
 // Each result makes space for the next, so an overloaded node gets few transfers that it must refuse.
-// A transfer that would expire in a node's pool goes behind all others, or a long backlog would fill the pools with those.
+// One that was never sent and would expire in a node's pool is refused. Its proof of expiry would cost more than a payment.
 
 const (
 	// The limits of nodeWindow.size. maxWindow is below the number of open transfers that a node allows a stream.
@@ -18,11 +18,8 @@ const (
 	// windowGrowth is added per final result while half of the window is in use.
 	windowGrowth = 2
 	// One retry delay after a refusal, a node gets one in probeDivisor more transfers than
-	// it held then. That excess grows about probeGrowthFactor times in each further delay.
-	probeDivisor      = 8
-	probeGrowthFactor = 8
-	// expiringWindow limits a node's attempts of expiring transfers, because it refuses no expired one.
-	expiringWindow = 1024
+	// it held then. That excess grows about eight times in each further delay.
+	probeDivisor = 8
 	// The network is overloaded while overloadedFraction of about the last overloadSampleCount
 	// responses say so, and for blockedDuration after no node had space for the backlog.
 	overloadedFraction  = 0.25
@@ -32,19 +29,11 @@ const (
 
 // nodeWindow limits the open attempts at one node. The submitter's mutex guards it.
 type nodeWindow struct {
-	// expiringCount is the part of attemptCount that has attempt.isExpiring.
-	attemptCount, expiringCount, size int
+	attemptCount, size int
 	// At refusedAt the node lacked capacity, held heldCount transfers, and asked for a wait of retryDelay.
 	refusedAt  time.Time
 	heldCount  int
 	retryDelay time.Duration
-}
-
-func (w *nodeWindow) countAttempt(counted *attempt, change int) {
-	w.attemptCount += change
-	if counted.isExpiring {
-		w.expiringCount += change
-	}
 }
 
 func (w *nodeWindow) recordResult() {
@@ -55,13 +44,13 @@ func (w *nodeWindow) recordResult() {
 
 // hasSpace ignores refusals for a submission with a refusal limit, which would otherwise end only at its timeout.
 func (w *nodeWindow) hasSpace(next *submission, now time.Time) bool {
-	if w.attemptCount >= w.size || (next.isExpiring && w.expiringCount >= expiringWindow) {
+	if w.attemptCount >= w.size {
 		return false
 	}
 	if w.refusedAt.IsZero() || next.maxRefusals > 0 || w.attemptCount < w.heldCount {
 		return true
 	}
-	growth := (math.Pow(probeGrowthFactor, float64(now.Sub(w.refusedAt))/float64(w.retryDelay)) - 1) / (probeGrowthFactor - 1)
+	growth := (math.Exp2(3*float64(now.Sub(w.refusedAt))/float64(w.retryDelay)) - 1) / 7
 	return float64(w.attemptCount+1-w.heldCount) <= float64(1+w.heldCount/probeDivisor)*growth
 }
 
@@ -78,20 +67,19 @@ func (s *submitter) recordOverload(target *node, retryAfter time.Duration) {
 }
 
 func (s *submitter) moveToBacklog(waiting *submission) {
-	key := waiting.sequence
-	if waiting.isExpiring {
-		key += math.MaxInt64 / 2
-	}
 	waiting.entry, waiting.suspect = nil, nil
-	s.backlog.moveSubmission(waiting, key)
+	s.backlog.moveSubmission(waiting, waiting.sequence)
+}
+
+func (s *submitter) isExpiring(checked *submission) bool {
+	return checked.transfer.GetExpiryTime().Before(s.blockTime.Add(2 * s.hedging.delay))
 }
 
 // sendBacklog sends the oldest waiting submissions while a node has space.
 func (s *submitter) sendBacklog(now time.Time) {
 	for next := s.backlog.findFirst(math.MaxInt64); next != nil; next = s.backlog.findFirst(math.MaxInt64) {
-		if !next.isExpiring && s.isOverloaded(now) && next.transfer.GetExpiryTime().Before(s.blockTime.Add(2*s.hedging.delay)) {
-			next.isExpiring = true
-			s.moveToBacklog(next)
+		if next.sendCount == 0 && !next.wasExpiring && s.isOverloaded(now) && s.isExpiring(next) {
+			s.finishSubmission(next, buildResult(StatusRefused, ReasonOverloaded, nil))
 			continue
 		}
 		target, isFirstSend := s.findSpace(next, now), next.sendCount == 0

@@ -56,7 +56,8 @@ type latencyReport struct {
 	// duration ends with the last result.
 	duration time.Duration
 	// usedNodeCount is the number of nodes that together received nine tenths of the copies.
-	usedNodeCount int
+	usedNodeCount    int
+	expiryProofCount int
 }
 
 func (r *latencyReport) getPercentile(percent float64) time.Duration {
@@ -136,13 +137,14 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 			client.SubmitAsync(signed, SubmitOptions{Timeout: 5 * time.Minute}, handleResult)
 		}
 		handleResult = func(result Result) {
-			if result.Status == StatusExpired {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if result.Status == StatusExpired || result.SendCount == 0 {
+				report.expiryProofCount += min(1, result.SendCount)
 				go submitTransfer()
 				return
 			}
 			defer open.Done()
-			mutex.Lock()
-			defer mutex.Unlock()
 			if result.Status != StatusFinal && !t.Failed() {
 				t.Errorf("result is %+v, expected final", result)
 			}
@@ -269,9 +271,12 @@ func checkRun(t *testing.T, scenario *latencyScenario) latencyReport {
 	var report latencyReport
 	synctest.Test(t, func(t *testing.T) { report = scenario.runLoad(t) })
 	p90, p99 := report.getPercentile(90), report.getPercentile(99)
-	t.Logf("%s: p50 %s, p90 %s, p99 %s, max %s, duration %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name,
+	t.Logf("%s: %d proofs of expiry, p50 %s, p90 %s, p99 %s, max %s, duration %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name, report.expiryProofCount,
 		report.getPercentile(50), p90, p99, report.getPercentile(100), report.duration, report.copiesPerTransfer, report.usedNodeCount,
 		report.messagesPerSecond)
+	if report.expiryProofCount > len(report.latencies)/20 {
+		t.Errorf("%d of %d transfers needed a proof of expiry, expected at most 5%%", report.expiryProofCount, len(report.latencies))
+	}
 	if report.usedNodeCount < scenario.minUsedNodeCount || report.duration > cmp.Or(scenario.maxDuration, report.duration) ||
 		report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) ||
 		report.messagesPerSecond > cmp.Or(scenario.maxMessagesPerSecond, math.Inf(1)) {

@@ -79,6 +79,7 @@ func (r Reason) IsRetryable() bool { return api.Reason(r).IsRetryable() }
 //
 // After any status, resending the same transfer is safe. Signing the payment again is safe only after StatusExpired,
 // or after StatusFinal with an Outcome other than Applied: a hostile node can keep a transfer that it refused.
+// With a SendCount of 0, this call has given the transfer to no node.
 type Result struct {
 	// ID is the transfer's id.
 	ID Hash

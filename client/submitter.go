@@ -34,8 +34,8 @@ type submission struct {
 	sendCount, refusalCount, retryCount, hedgeCount int
 	// mayBeAccepted is set once a copy has ended without a refusal.
 	mayBeAccepted bool
-	// isExpiring is set once the backlog has held the transfer until shortly before its expiry.
-	isExpiring bool
+	// wasExpiring is set if the transfer was near or past its expiry at the start. The caller then needs a proof.
+	wasExpiring bool
 	// leftNodes have failed or were late, and prunedNodes have responded with ReasonPruned.
 	leftNodes, prunedNodes []*node
 	// lastReason is that of the last refusal or failure, from lastNode.
@@ -51,9 +51,8 @@ type attempt struct {
 	submission *submission
 	target     *node
 	startedAt  time.Time
-	// knownHeight is the submitter's at startedAt, and isExpiring the submission's.
+	// knownHeight is the submitter's at startedAt.
 	knownHeight Height
-	isExpiring  bool
 	// stream holds the attempt until it has a response, under tag once isWritten is set.
 	stream    *submitStream
 	tag       uint64
@@ -157,7 +156,7 @@ func (s *submitter) startSubmission(started *submission, now time.Time) {
 	s.stats.InFlightCount++
 	s.lastSequence++
 	s.hedges.tokens += hedgeRatio
-	started.sequence = s.lastSequence
+	started.sequence, started.wasExpiring = s.lastSequence, s.isExpiring(started)
 	started.timeoutTimer = time.AfterFunc(getTimerDelay(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
 	s.joinRoute(started, now)
 	s.moveToBacklog(started)
@@ -177,10 +176,10 @@ func (s *submitter) sendCopy(sent *submission, target *node, now time.Time) {
 		sent.mayBeAccepted = true
 		s.closeAttempt(sent.attempts[0])
 	}
-	started := &attempt{submission: sent, target: target, startedAt: now, knownHeight: s.knownHeight, isExpiring: sent.isExpiring}
+	started := &attempt{submission: sent, target: target, startedAt: now, knownHeight: s.knownHeight}
 	sent.attempts = append(sent.attempts, started)
 	sent.sendCount++
-	target.countAttempt(started, 1)
+	target.attemptCount++
 	s.enqueueAttempt(started)
 }
 
@@ -192,7 +191,7 @@ func (s *submitter) sendToEntry(sent *submission, entry *node, now time.Time) {
 
 func (s *submitter) closeAttempt(closed *attempt) {
 	closed.isClosed = true
-	closed.target.countAttempt(closed, -1)
+	closed.target.attemptCount--
 	closed.detachFromStream()
 	s.leaveClaimGroup(closed)
 	closed.submission.attempts = slices.DeleteFunc(closed.submission.attempts, func(open *attempt) bool { return open == closed })

@@ -20,8 +20,8 @@ const (
 	// maxOpenBatchCount keeps transfers from being signed so early that they expire in the client.
 	maxOpenBatchCount = 8
 	// maxPassCount limits how often one run signs a row whose transfers keep expiring.
-	maxPassCount     = 4
-	lowFeeRetryDelay = 2 * time.Second
+	maxPassCount    = 4
+	batchRetryDelay = 2 * time.Second
 )
 
 // Config describes a Job. Every field is required.
@@ -180,16 +180,18 @@ func (j *Job) buildTransfer(index int) client.Transfer {
 	}
 }
 
-// submitTransfers repeats a batch that a raised fee has made invalid, until it expires or Timeout has passed.
+// submitTransfers repeats a batch that a raised fee has made invalid or that no node had space for, until it expires or Timeout has passed.
 func (j *Job) submitTransfers(ctx context.Context, transfers []client.Transfer) []client.Result {
 	options, deadline := client.SubmitOptions{Threshold: j.Threshold, Timeout: j.Timeout}, time.Now().Add(j.Timeout)
 	results := j.Client.SubmitMany(ctx, transfers, options)
-	hasLowFee := func(result client.Result) bool { return result.Reason == client.ReasonFeeTooLow }
-	for slices.ContainsFunc(results, hasLowFee) && time.Now().Before(deadline) {
+	mustRepeat := func(result client.Result) bool {
+		return result.Reason == client.ReasonFeeTooLow || result.Reason == client.ReasonOverloaded
+	}
+	for slices.ContainsFunc(results, mustRepeat) && time.Now().Before(deadline) {
 		select {
 		case <-ctx.Done():
 			return results
-		case <-time.After(lowFeeRetryDelay):
+		case <-time.After(batchRetryDelay):
 			results = j.Client.SubmitMany(ctx, transfers, options)
 		}
 	}

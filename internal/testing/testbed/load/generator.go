@@ -122,10 +122,16 @@ func (g *generator) getElapsedMillis(index int, now time.Duration) uint32 {
 	return uint32(max(0, now-g.Workload.GetTime(index)+time.Millisecond-1).Milliseconds())
 }
 
-// handleResponse signs an expired payment again, and records any other result.
+// handleResponse signs a payment again that has expired, also unsent in the client's backlog, and records any other result.
 func (g *generator) handleResponse(index int, response *client.Result) {
 	result := &g.results[index]
-	if response.Status == client.StatusExpired && g.Workload.GetKind(index).MustBeOrdered() && result.ResignCount < math.MaxUint8 {
+	isUnsent := response.SendCount == 0 && response.Reason == client.ReasonOverloaded && g.Plan.Clients.OnRefusal != scenario.RefusalAbandon
+	if isUnsent && g.Plan.Clients.Misbehavior.Replays != 0 && g.Workload.GetKind(index).MustBeOrdered() {
+		// A replay may have sent the same transfer, so only a proof permits another signature.
+		go g.sendTransfer(index, (*transfer.Transfer)(&response.Transfer))
+		return
+	}
+	if (response.Status == client.StatusExpired || isUnsent) && g.Workload.GetKind(index).MustBeOrdered() && result.ResignCount < math.MaxUint8 {
 		result.ResignCount++
 		submission, blockTime := g.Workload.GetSubmission(index), g.getBlockTime()
 		if response.Time.After(blockTime) {
