@@ -51,8 +51,11 @@ func (s *store) getRunFormat(f *dataFile) statefile.RunFormat {
 	format := statefile.RunFormat{
 		KeyBits: addressKeyBits, ValueSize: indexValueSize, Capacity: f.capacity, Salt: uint32(f.id),
 	}
-	if f.prefix == deltaFilePrefix {
+	switch f.prefix {
+	case deltaFilePrefix:
 		format.KeyBits, format.ValueSize = int(s.limits.shardBits), recordSize
+	case indexBatchFilePrefix:
+		format.ValueSize += fingerprintSize
 	}
 	return format
 }

@@ -30,6 +30,8 @@ const (
 	replayFilePrefix  = "replay-"
 	changesFilePrefix = "changes-"
 	restoreFilePrefix = "restore-"
+	// indexBatchFilePrefix is that of a temporary index run with fingerprints.
+	indexBatchFilePrefix = indexFilePrefix + "batch-"
 
 	// storeVersion is the version of a layout, and of the head of a state before rules version 2.
 	storeVersion = 2

@@ -16,6 +16,9 @@ import (
 const (
 	addressKeyBits = 31
 	indexValueSize = 4
+	// Until it reaches a run of the index, the value of a new entry is followed by a fingerprint: further bits of the hash.
+	// They spare the check for duplicates two random reads per collision, of which 100 million accounts have 2.3 million.
+	fingerprintSize = 4
 )
 
 // addressHasher is the pair-multiply-shift hash, which is strongly universal: addresses that are
@@ -34,12 +37,17 @@ func newAddressHasher(seed uint64) (hasher addressHasher) {
 }
 
 func (h *addressHasher) hashAddress(address *chain.PublicKey) uint32 {
+	key, _ := h.hashWithFingerprint(address)
+	return key
+}
+
+func (h *addressHasher) hashWithFingerprint(address *chain.PublicKey) (key, fingerprint uint32) {
 	sum := h[len(h)-1]
 	for index := range addressSize / 8 {
 		word := binary.LittleEndian.Uint64(address[8*index:])
 		sum += (h[2*index] + word>>32) * (h[2*index+1] + uint64(uint32(word)))
 	}
-	return uint32(sum >> (64 - addressKeyBits))
+	return uint32(sum >> (64 - addressKeyBits)), uint32(sum >> (32 - addressKeyBits))
 }
 
 func (y *layout) readAddress(index AccountIndex, address *chain.PublicKey) error {
@@ -142,13 +150,14 @@ func (s *store) extendIndex(y *layout, first AccountIndex, pacer *pacer) error {
 	}
 	merge := s.planMerge(y.indexRuns, int(y.accountCount-first))
 	var batchRuns []*dataFile
+	keepEntry := func(uint32, []byte) (bool, error) { return true, nil }
 	for ; y.accountCount-first > s.limits.sortAccounts; first += s.limits.sortAccounts {
 		sources, err := y.sortIndexEntries(first, first+s.limits.sortAccounts)
 		if err != nil {
 			return err
 		}
 		batch := runMerge{kept: batchRuns, capacity: int(s.limits.sortAccounts)}
-		batchRuns, err = s.writeRun(indexFilePrefix, batch, sources, y.newDuplicateDetector(), pacer)
+		batchRuns, err = s.writeRun(indexBatchFilePrefix, batch, sources, keepEntry, pacer)
 		if err != nil {
 			return err
 		}
@@ -169,46 +178,72 @@ func (s *store) extendIndex(y *layout, first AccountIndex, pacer *pacer) error {
 func (y *layout) sortIndexEntries(first, end AccountIndex) ([]statefile.Source, error) {
 	var sorter radixsort.Sorter
 	items := sorter.AllocateItems(int(end - first))
-	buffer := y.newChunkBuffer()
+	buffer, fingerprints := y.newChunkBuffer(), make([]uint32, len(items))
 	for index := first; index < end; {
 		addresses := buffer[:min(len(buffer), int(end-index)*addressSize)]
 		if err := y.addresses.ReadRange(addresses, int(index)*addressSize); err != nil {
 			return nil, err
 		}
 		for address := range slices.Chunk(addresses, addressSize) {
-			items[index-first] = radixsort.Item{Key: y.hasher.hashAddress((*chain.PublicKey)(address)), Position: uint32(index)}
+			items[index-first].Key, fingerprints[index-first] = y.hasher.hashWithFingerprint((*chain.PublicKey)(address))
+			items[index-first].Position = uint32(index)
 			index++
 		}
 	}
-	encoded := make([]byte, 0, len(items)*(statefile.KeySize+indexValueSize))
+	encoded := make([]byte, 0, len(items)*(statefile.KeySize+indexValueSize+fingerprintSize))
 	for _, item := range sorter.SortItems() {
 		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, item.Key), item.Position)
+		encoded = binary.BigEndian.AppendUint32(encoded, fingerprints[item.Position-uint32(first)])
 	}
-	return []statefile.Source{&statefile.SliceSource{Entries: encoded, ValueSize: indexValueSize}}, nil
+	return []statefile.Source{&statefile.SliceSource{Entries: encoded, ValueSize: indexValueSize + fingerprintSize}}, nil
+}
+
+// indexValue is the decoded value of an index entry.
+type indexValue struct {
+	index AccountIndex
+	// Only a new entry has a fingerprint.
+	isNew       bool
+	fingerprint uint32
+}
+
+func decodeIndexValue(encoded []byte) indexValue {
+	value := indexValue{index: AccountIndex(binary.BigEndian.Uint32(encoded)), isNew: len(encoded) > indexValueSize}
+	if value.isNew {
+		value.fingerprint = binary.BigEndian.Uint32(encoded[indexValueSize:])
+	}
+	return value
+}
+
+// mayBeDuplicate reports whether v and other, which have one key, can have one address. Old entries have distinct addresses.
+func (v indexValue) mayBeDuplicate(other indexValue) bool {
+	return v.isNew != other.isNew || (v.isNew && v.fingerprint == other.fingerprint)
 }
 
 // newDuplicateDetector returns a filter that keeps every index entry, and fails if two accounts
 // have one address.
 func (y *layout) newDuplicateDetector() entryFilter {
 	var currentKey uint32
-	var collisions []AccountIndex
-	return func(key uint32, value []byte) (bool, error) {
+	var collisions []indexValue
+	return func(key uint32, encoded []byte) (bool, error) {
 		if key != currentKey {
 			currentKey, collisions = key, collisions[:0]
 		}
-		index := AccountIndex(binary.BigEndian.Uint32(value))
+		value := decodeIndexValue(encoded)
 		for _, other := range collisions {
+			if !value.mayBeDuplicate(other) {
+				continue
+			}
 			var address chain.PublicKey
-			if err := y.readAddress(other, &address); err != nil {
+			if err := y.readAddress(other.index, &address); err != nil {
 				return false, err
 			}
-			if isMatch, err := y.hasAddress(index, &address); err != nil {
+			if isMatch, err := y.hasAddress(value.index, &address); err != nil {
 				return false, err
 			} else if isMatch {
 				return false, &genesis.DuplicateAccountError{Address: address}
 			}
 		}
-		collisions = append(collisions, index)
+		collisions = append(collisions, value)
 		return true, nil
 	}
 }

@@ -140,7 +140,6 @@ func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload
 		return nil, fmt.Errorf("%w payload: %w", chain.ErrInvalid, err)
 	}
 	l.requestAccounts(entries, requireCheckpoint)
-	l.requestAccounts(entries, requireCheckpoint)
 	if err := l.identifyEntries(entries, requireCheckpoint); err != nil {
 		return nil, err
 	}

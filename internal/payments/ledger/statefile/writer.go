@@ -110,9 +110,9 @@ func NewRunWriter(file io.WriterAt, format RunFormat) *RunWriter {
 	}
 }
 
-// AppendEntry appends an entry whose key is at least the previous one.
+// AppendEntry appends an entry whose key is at least the previous one. It stores the first format.ValueSize bytes of value.
 func (w *RunWriter) AppendEntry(key uint32, value []byte) error {
-	w.block = append(binary.BigEndian.AppendUint32(w.block, key), value...)
+	w.block = append(binary.BigEndian.AppendUint32(w.block, key), value[:w.format.ValueSize]...)
 	if len(w.block) < runBlockSize {
 		return nil
 	}
