@@ -19,6 +19,11 @@ type Mapping interface {
 	StartRead(offset, length int)
 	// IsCached reports whether the page cache has the byte at offset.
 	IsCached(offset int) bool
+	// KeepCached counts as a use of the cached pages of a range, and reads no other. Linux ignores the accesses through
+	// a Mapping, and so evicts its pages in the order in which it read them.
+	KeepCached(offset, length int)
+	// Preload reads a range into the page cache and waits for it.
+	Preload(offset, length int)
 	// Close invalidates every slice that GetBytes returned.
 	Close()
 }
@@ -48,11 +53,42 @@ func (m osMapping) StartRead(offset, length int) {
 }
 
 func (m osMapping) IsCached(offset int) bool {
-	// Only the lowest bit of the status has a portable meaning.
-	var status byte
-	start := offset - offset%os.Getpagesize()
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&m[start])), 1, uintptr(unsafe.Pointer(&status)))
-	return errno != 0 || status&1 != 0
+	var status [1]byte
+	return !m.readPageStatuses(offset-offset%os.Getpagesize(), status[:]) || isPageCached(status[0])
+}
+
+// readPageStatuses fills statuses for the pages from the offset start on, and reports whether that succeeded.
+func (m osMapping) readPageStatuses(start int, statuses []byte) bool {
+	size := uintptr(len(statuses) * os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&m[start])), size, uintptr(unsafe.Pointer(&statuses[0])))
+	return errno == 0
+}
+
+// isPageCached reads the only bit of a status that has a portable meaning.
+func isPageCached(status byte) bool { return status&1 != 0 }
+
+func (m osMapping) KeepCached(offset, length int) {
+	pageSize := os.Getpagesize()
+	start, end := offset-offset%pageSize, offset+length
+	statuses := make([]byte, (end-start+pageSize-1)/pageSize)
+	if length == 0 || !m.readPageStatuses(start, statuses) {
+		return
+	}
+	runStart := 0
+	for page := range len(statuses) + 1 {
+		if page < len(statuses) && isPageCached(statuses[page]) {
+			continue
+		}
+		if runStart < page {
+			accessPages(m[start+runStart*pageSize : min(start+page*pageSize, end)])
+		}
+		runStart = page + 1
+	}
+}
+
+func (m osMapping) Preload(offset, length int) {
+	m.StartRead(offset, length)
+	accessPages(m[offset-offset%os.Getpagesize() : offset+length])
 }
 
 // Close panics on an error, because munmap fails only for a range that is not a mapping.

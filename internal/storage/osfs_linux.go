@@ -61,3 +61,6 @@ func EvictFile(file File) {
 		_ = unix.Fadvise(int(native.Fd()), 0, 0, unix.FADV_DONTNEED)
 	}
 }
+
+// accessPages reads and maps pages in the kernel, which counts that as a use even under MADV_RANDOM. Before Linux 5.14 it does nothing.
+func accessPages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_POPULATE_READ) }

@@ -16,3 +16,6 @@ func getBirthTime(string) uint64 { return 0 }
 
 // EvictFile does nothing, as EvictCache does.
 func EvictFile(File) {}
+
+// accessPages does nothing, because only Linux has MADV_POPULATE_READ.
+func accessPages([]byte) {}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 	"github.com/bulrush-network/bulrush/internal/storage"
@@ -26,10 +25,6 @@ type dataFile struct {
 }
 
 func (f *dataFile) getName() string { return formatIDName(f.prefix, f.id) }
-
-// isLargeIndex reports whether f is read only on demand. Only a node with clients searches the index, and
-// where memory is short, its pages would displace the addresses and records that every block needs.
-func (f *dataFile) isLargeIndex() bool { return f.prefix == indexFilePrefix && f.count > 1<<22 }
 
 // getArraySize returns the size of the content of a file that is an array.
 func (f *dataFile) getArraySize() (size int, isArray bool) {
@@ -133,40 +128,4 @@ func (s *store) removeDataFiles(files []*dataFile) (err error) {
 		}
 	}
 	return err
-}
-
-// evictLargeIndex removes the index of y, which has just been written, from the page cache. A failure changes only the speed.
-func (s *store) evictLargeIndex(y *layout) {
-	for _, f := range y.indexRuns {
-		if !f.isLargeIndex() {
-			continue
-		}
-		if file, err := s.fileSystem.Open(s.getPath(f.getName())); err == nil {
-			storage.EvictFile(file)
-			_ = file.Close()
-		}
-	}
-}
-
-// warmPageCache requests the files of y in order, which is far cheaper after a reboot than a page
-// fault per account. It skips a state above maxWarmBytes, which the memory may not hold.
-func (s *store) warmPageCache(y *layout) {
-	const maxWarmBytes, stepSize = 1 << 30, 1 << 20
-	addresses := &dataFile{mapping: s.addressMapping, size: s.getAddressFormat().GetStoredSize(y.getAddressBytes())}
-	if int64(addresses.size)+s.getRewriteSize(y.accountCount) > maxWarmBytes {
-		return
-	}
-	for _, f := range append(slices.DeleteFunc(y.listDataFiles(), (*dataFile).isLargeIndex), addresses) {
-		for offset := 0; offset < f.size; offset += stepSize {
-			err := s.readCatalog(func() error {
-				if f == addresses || s.mappedFiles[f.getName()] != nil {
-					f.mapping.StartRead(offset, min(stepSize, f.size-offset))
-				}
-				return nil
-			})
-			if err != nil {
-				return
-			}
-		}
-	}
 }

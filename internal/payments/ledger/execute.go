@@ -76,6 +76,7 @@ func (l *Ledger) executeBlock(block *chain.Block, payload *Payload) (outcomes []
 	l.speculated = slices.Delete(l.speculated, 0, 1)
 	l.applyResult(result)
 	l.recycleResult(result)
+	l.refreshPageCache(len(result.outcomes))
 	return result.outcomes, nil
 }
 

@@ -65,7 +65,7 @@ func (y *layout) addAddresses(prefetcher *statefile.Prefetcher, indexes []Accoun
 
 func (y *layout) prefetchAddresses(indexes []AccountIndex) {
 	var prefetcher statefile.Prefetcher
-	prefetcher.Start(y.missTracker)
+	prefetcher.Start(&y.missTrackers.addresses)
 	y.addAddresses(&prefetcher, indexes)
 	prefetcher.LoadAll()
 }
@@ -105,7 +105,7 @@ func (y *layout) hasAddress(index AccountIndex, address *chain.PublicKey) (bool,
 // findAddresses is findAddress for at most prefetchBatchSize addresses, with overlapping misses.
 func (y *layout) findAddresses(indexes []AccountIndex, addresses []*chain.PublicKey) (err error) {
 	var prefetcher statefile.Prefetcher
-	prefetcher.Start(y.missTracker)
+	prefetcher.Start(&y.missTrackers.addresses)
 	keys := make([]uint32, 0, prefetchBatchSize)
 	for _, address := range addresses {
 		keys = append(keys, y.hasher.hashAddress(address))

@@ -24,9 +24,9 @@ type layout struct {
 	// indexRuns is ordered from oldest to newest.
 	indexRuns []*dataFile
 
-	hasher      addressHasher
-	addresses   statefile.Array
-	missTracker *statefile.MissTracker
+	hasher       addressHasher
+	addresses    statefile.Array
+	missTrackers *missTrackers
 }
 
 var staleHash chain.Hash
@@ -43,7 +43,7 @@ func (y *layout) listDataFiles() []*dataFile {
 
 // deriveLayout returns an unwritten layout for accountCount accounts that has the files of y.
 func (y *layout) deriveLayout(accountCount AccountIndex) *layout {
-	next := &layout{geometry: y.geometry, hashSeed: y.hashSeed, hasher: y.hasher, missTracker: y.missTracker, indexRuns: y.indexRuns}
+	next := &layout{geometry: y.geometry, hashSeed: y.hashSeed, hasher: y.hasher, missTrackers: y.missTrackers, indexRuns: y.indexRuns}
 	next.accountCount = accountCount
 	next.chunkHashes = make([]chain.Hash, next.getChunkCount())
 	next.shards = make([]shard, next.getShardCount())

@@ -121,6 +121,7 @@ type Ledger struct {
 	outcomeTree              transfer.Tree
 	outcomeLeaves
 	viewMemory    viewMemory
+	refresher     cacheRefresher
 	flushes       []*flush
 	flushContext  context.Context
 	cancelFlushes context.CancelFunc
@@ -154,7 +155,7 @@ func openLedger(config Config, limits limits) (*Ledger, error) {
 		return nil, fmt.Errorf("open ledger %s: %w", config.Directory, err)
 	}
 	l.flushContext, l.cancelFlushes = context.WithCancel(context.Background())
-	go l.store.warmPageCache(l.table.layout)
+	go l.store.preloadFiles(l.table.layout)
 	return l, nil
 }
 

@@ -15,7 +15,9 @@ const requestStepSize = 16
 // vote and its signature checks. It does nothing while the page cache holds the state.
 func (l *Ledger) requestAccounts(entries []Entry, includesRecords bool) {
 	var prefetcher statefile.Prefetcher
-	if !prefetcher.StartRequests(&l.store.missTracker) {
+	needsAddresses := prefetcher.StartRequests(&l.store.missTrackers.addresses)
+	needsRecords := includesRecords && l.store.missTrackers.records.HasMisses()
+	if !needsAddresses && !needsRecords {
 		return
 	}
 	indexes := make([]AccountIndex, 0, 2*len(entries))
@@ -29,7 +31,7 @@ func (l *Ledger) requestAccounts(entries []Entry, includesRecords bool) {
 			return nil
 		})
 	}
-	if includesRecords {
+	if needsRecords {
 		go l.requestRecords(indexes)
 	}
 }
@@ -37,7 +39,7 @@ func (l *Ledger) requestAccounts(entries []Entry, includesRecords bool) {
 // requestRecords overwrites indexes.
 func (l *Ledger) requestRecords(indexes []AccountIndex) {
 	var prefetcher statefile.Prefetcher
-	prefetcher.StartRequests(&l.store.missTracker)
+	prefetcher.StartRequests(&l.store.missTrackers.records)
 	for batch := range slices.Chunk(indexes, requestStepSize) {
 		runtime.Gosched()
 		_ = l.readTable(func(table *accountTable) error {

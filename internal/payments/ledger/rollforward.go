@@ -141,7 +141,7 @@ func (r *restorer) ApplyBlock(commit *chain.Commit, payload, outcomes []byte) er
 // indexNewAddresses sets r.redo.addresses.
 func (r *restorer) indexNewAddresses() error {
 	local := r.store.getNewestLayout()
-	addresses := &layout{geometry: r.manifest.geometry, hasher: local.hasher, missTracker: local.missTracker}
+	addresses := &layout{geometry: r.manifest.geometry, hasher: local.hasher, missTrackers: local.missTrackers}
 	if err := r.store.attachAddresses(addresses); err != nil {
 		return err
 	}

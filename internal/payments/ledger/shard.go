@@ -54,7 +54,7 @@ func (y *layout) addRecords(prefetcher *statefile.Prefetcher, indexes []AccountI
 // prefetchRecords loads what getRecord reads for those indexes that are in range.
 func (y *layout) prefetchRecords(indexes []AccountIndex) {
 	var prefetcher statefile.Prefetcher
-	prefetcher.Start(y.missTracker)
+	prefetcher.Start(&y.missTrackers.records)
 	y.addRecords(&prefetcher, indexes)
 	prefetcher.LoadAll()
 	for _, index := range indexes {

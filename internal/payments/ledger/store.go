@@ -55,7 +55,7 @@ type store struct {
 	chainID      chain.Hash
 	genesisCount AccountIndex
 	catalog      catalog
-	missTracker  statefile.MissTracker
+	missTrackers missTrackers
 	leaves       leafCache
 
 	addressFile    storage.File
@@ -179,7 +179,7 @@ func (s *store) loadLayout(id uint64, g geometry) (*layout, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, name, err)
 	}
-	y.id, y.fileSize, y.missTracker = id, len(encoded), &s.missTracker
+	y.id, y.fileSize, y.missTrackers = id, len(encoded), &s.missTrackers
 	if err := s.mapSharedFiles(y.listDataFiles()); err != nil {
 		return nil, err
 	}
@@ -210,7 +210,7 @@ func (s *store) getNewestLayout() *layout {
 		return newest.layout
 	}
 	seed := s.fileSystem.GenerateSalt()
-	return &layout{geometry: s.limits.getGeometry(0), hashSeed: seed, hasher: newAddressHasher(seed), missTracker: &s.missTracker}
+	return &layout{geometry: s.limits.getGeometry(0), hashSeed: seed, hasher: newAddressHasher(seed), missTrackers: &s.missTrackers}
 }
 
 // publishState makes m the newest durable state. The attachments, and the data files and addresses

@@ -19,4 +19,8 @@ func (memMapping) StartRead(_, _ int) {}
 
 func (memMapping) IsCached(int) bool { return true }
 
+func (memMapping) KeepCached(_, _ int) {}
+
+func (memMapping) Preload(_, _ int) {}
+
 func (memMapping) Close() {}

@@ -33,9 +33,12 @@ func (t *MissTracker) recordSample(isCached bool) {
 	}
 }
 
+// HasMisses reports whether pages should be requested before they are read.
+func (t *MissTracker) HasMisses() bool { return t.remainingSamples.Load() != 0 }
+
 // getRequests returns nil unless pages should be requested.
 func (t *MissTracker) getRequests() *pageRequests {
-	if t.remainingSamples.Load() == 0 {
+	if !t.HasMisses() {
 		return nil
 	}
 	t.allocation.Do(func() { t.requests = new(pageRequests) })
@@ -43,7 +46,7 @@ func (t *MissTracker) getRequests() *pageRequests {
 }
 
 // pageRequests has the low bits of the numbers of recently requested pages. These are still cached, so busy accounts cost no system call.
-type pageRequests [1 << 15]atomic.Uint32
+type pageRequests [1 << 13]atomic.Uint32
 
 // addRange reports whether content has a page that was not requested recently.
 func (r *pageRequests) addRange(content []byte) (isNew bool) {

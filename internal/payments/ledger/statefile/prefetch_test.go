@@ -12,6 +12,8 @@ type countingMapping struct {
 func (m *countingMapping) GetBytes(length int) []byte { return m.content[:length] }
 func (m *countingMapping) StartRead(_, _ int)         { m.requestCount++ }
 func (m *countingMapping) IsCached(int) bool          { return m.isCached }
+func (m *countingMapping) KeepCached(_, _ int)        {}
+func (m *countingMapping) Preload(_, _ int)           {}
 func (m *countingMapping) Close()                     {}
 
 func TestPagesAreRequestedOnlyAfterAMissAndOnlyOnce(t *testing.T) {

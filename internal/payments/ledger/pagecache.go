@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// Where the state exceeds the memory, the records should stay in the page cache: a page has twice as many of them as of
+// addresses, and each snapshot reads those that changed again (journal/decisions/large-state.md).
+const (
+	// maxSmallStateBytes is the size up to which the addresses are treated like the records.
+	maxSmallStateBytes = 1 << 30
+	// Each preferred page is marked as used once in refreshBlockCount blocks. While transfers read addresses from the
+	// disk, and so displace pages, it is also marked once in refreshEntryCount transfers.
+	refreshBlockCount, refreshEntryCount = 1024, 400_000
+	// cacheStepSize is the size of one range of a preload or a refresh.
+	cacheStepSize = 2 << 20
+)
+
+// missTrackers has separate estimates, so that cached records cost no requests while addresses miss. The index counts as addresses.
+type missTrackers struct{ addresses, records statefile.MissTracker }
+
+// listPreferredFiles returns the files of y that should stay in the page cache.
+func (s *store) listPreferredFiles(y *layout) []*dataFile {
+	files := slices.DeleteFunc(y.listDataFiles(), (*dataFile).isLargeIndex)
+	addresses := &dataFile{mapping: s.addressMapping, size: s.getAddressFormat().GetStoredSize(y.getAddressBytes())}
+	if int64(addresses.size)+s.getRewriteSize(y.accountCount) <= maxSmallStateBytes {
+		files = append(files, addresses)
+	}
+	return files
+}
+
+// preloadFiles reads the preferred files of y in order, which is far cheaper than a page fault per account.
+func (s *store) preloadFiles(y *layout) {
+	for _, f := range s.listPreferredFiles(y) {
+		for offset := 0; offset < f.size; offset += cacheStepSize {
+			err := s.readCatalog(func() error {
+				if isAddressTable := f.prefix == ""; isAddressTable || s.mappedFiles[f.getName()] != nil {
+					f.mapping.Preload(offset, min(cacheStepSize, f.size-offset))
+				}
+				return nil
+			})
+			if err != nil {
+				return
+			}
+		}
+	}
+}
+
+// cacheRefresher passes over the preferred files, a part per block. It belongs to the goroutine that executes blocks.
+type cacheRefresher struct {
+	// files are the preferred files of layout, and totalBytes is their size.
+	layout     *layout
+	files      []*dataFile
+	totalBytes int
+	// The next range starts at offset in files[fileIndex].
+	fileIndex, offset int
+	// dueBytes is the size that the blocks so far have released and the ranges have not covered.
+	dueBytes int
+}
+
+// refreshPages does the work of one block. The files of y must stay mapped meanwhile.
+func (r *cacheRefresher) refreshPages(s *store, y *layout, entryCount int) {
+	if r.layout != y {
+		r.layout, r.files, r.totalBytes = y, s.listPreferredFiles(y), 0
+		for _, f := range r.files {
+			r.totalBytes += f.size
+		}
+		r.fileIndex %= len(r.files)
+	}
+	if s.missTrackers.addresses.HasMisses() {
+		r.dueBytes += r.totalBytes / refreshEntryCount * entryCount
+	}
+	for r.dueBytes += r.totalBytes / refreshBlockCount; r.dueBytes > 0; {
+		f := r.files[r.fileIndex]
+		if size := min(cacheStepSize, f.size-r.offset); size > 0 {
+			f.mapping.KeepCached(r.offset, size)
+			r.offset, r.dueBytes = r.offset+size, r.dueBytes-size
+		} else {
+			r.fileIndex, r.offset = (r.fileIndex+1)%len(r.files), 0
+		}
+	}
+}
+
+func (l *Ledger) refreshPageCache(entryCount int) {
+	l.tableLock.RLock()
+	defer l.tableLock.RUnlock()
+	l.refresher.refreshPages(l.store, l.table.layout, entryCount)
+}
+
+// isLargeIndex reports whether f is read only on demand. Only a node with clients searches the index, and
+// where memory is short, its pages would displace the addresses and records that every block needs.
+func (f *dataFile) isLargeIndex() bool { return f.prefix == indexFilePrefix && f.count > 1<<22 }
+
+// evictLargeIndex removes the index of y, which has just been written, from the page cache. A failure changes only the speed.
+func (s *store) evictLargeIndex(y *layout) {
+	for _, f := range y.indexRuns {
+		if !f.isLargeIndex() {
+			continue
+		}
+		if file, err := s.fileSystem.Open(s.getPath(f.getName())); err == nil {
+			storage.EvictFile(file)
+			_ = file.Close()
+		}
+	}
+}

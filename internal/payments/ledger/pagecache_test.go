@@ -1,0 +1,44 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// refreshedMapping counts the bytes of KeepCached.
+type refreshedMapping struct {
+	storage.Mapping
+	keptBytes int
+}
+
+func (m *refreshedMapping) KeepCached(_, length int) { m.keptBytes += length }
+
+func TestRefreshCoversThePreferredFilesEvenly(t *testing.T) {
+	for accountCount, prefersAddresses := range map[AccountIndex]bool{10_000_000: true, 100_000_000: false} {
+		addresses, records, index := new(refreshedMapping), new(refreshedMapping), new(refreshedMapping)
+		s, y := &store{limits: getDefaultLimits(), addressMapping: addresses}, new(layout)
+		y.geometry, y.indexRuns = s.limits.getGeometry(accountCount), []*dataFile{{prefix: indexFilePrefix, count: int(accountCount), size: 1 << 20, mapping: index}}
+		const baseSize = 17_000_000
+		for range y.getShardCount() {
+			y.shards = append(y.shards, shard{base: &dataFile{prefix: baseFilePrefix, size: baseSize, mapping: records}})
+		}
+		expectedAddressBytes := 0
+		if prefersAddresses {
+			expectedAddressBytes = s.getAddressFormat().GetStoredSize(y.getAddressBytes())
+		}
+		var refresher cacheRefresher
+		for block := range refreshBlockCount {
+			previousBytes := addresses.keptBytes + records.keptBytes
+			// Each flush replaces the layout.
+			refresher.refreshPages(s, new(*y), 1000)
+			if size := addresses.keptBytes + records.keptBytes - previousBytes; size > 2*cacheStepSize {
+				t.Fatalf("%d accounts: block %d refreshed %d bytes, expected at most %d", accountCount, block, size, 2*cacheStepSize)
+			}
+		}
+		if records.keptBytes != len(y.shards)*baseSize || addresses.keptBytes != expectedAddressBytes || index.keptBytes != 0 {
+			t.Errorf("%d accounts: refreshed %d bytes of records, %d of addresses and %d of the index, expected %d, %d and 0",
+				accountCount, records.keptBytes, addresses.keptBytes, index.keptBytes, len(y.shards)*baseSize, expectedAddressBytes)
+		}
+	}
+}
