@@ -132,6 +132,7 @@ func (f fixture) findLastResultOffset() (offset time.Duration) {
 }
 
 func TestRunAppliesEveryLocalFault(t *testing.T) {
+	testutil.RequireLongTests(t)
 	f := newFixture(t, `
 duration: 14s
 drain: 2m
@@ -237,6 +238,7 @@ func (r *distributedRun) waitUntilReady(validatorPath string, deadline time.Time
 }
 
 func TestHostsResumeAfterAnExternalPowerLoss(t *testing.T) {
+	testutil.RequireLongTests(t)
 	f := newFixture(t, `
 duration: 8s
 drain: 2m

@@ -151,14 +151,13 @@ func (w *workspace) extractRecording(path string) (recorded recording) {
 
 // TestHomesOfEarlierReleasesResume upgrades the networks that TestRecordHomes has recorded in place, without any command.
 func TestHomesOfEarlierReleasesResume(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob("testdata/compatibility/*/*.zip")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %d recordings, with error %v", len(paths), err)
 	}
 	for _, path := range paths {
 		t.Run(strings.TrimPrefix(path, "testdata/compatibility/"), func(t *testing.T) {
-			// Most of the time goes to the wait that precedes the resumption of a lease.
-			t.Parallel()
 			w := newWorkspace(t)
 			recorded := w.extractRecording(path)
 			for index := range observerIndex + 1 {
@@ -174,6 +173,7 @@ func TestHomesOfEarlierReleasesResume(t *testing.T) {
 
 // Only the logs of 2bb55a1 record the identity of their files, so only its homes can be recognized as copies.
 func TestMovedHomesOfAnEarlierReleaseResumeOnlyAfterTheOverride(t *testing.T) {
+	testutil.RequireLongTests(t)
 	w := newWorkspace(t)
 	recorded := w.extractRecording("testdata/compatibility/2bb55a1/era-end.zip")
 	var processes []*exec.Cmd

@@ -11,6 +11,7 @@ import (
 
 // One validator is absent, so the chain needs the moved one.
 func TestMovedHomeSignsInAStallOnlyAfterAConfirmation(t *testing.T) {
+	testutil.RequireLongTests(t)
 	const absent, moved, remedy = 2, 3, "confirm-moved-home"
 	w := newWorkspace(t)
 	processes, _, _ := w.launchFundedNetwork()
@@ -54,6 +55,7 @@ func TestMovedHomeSignsInAStallOnlyAfterAConfirmation(t *testing.T) {
 
 // Validators 2 and 3 return from backups that lack a final payment, together with validator 1, which never saw it.
 func TestRestoredThirdWaitsAndKeepsAFinalPayment(t *testing.T) {
+	testutil.RequireLongTests(t)
 	const intact, absent = 0, 1
 	w := newWorkspace(t)
 	w.eraRounds = 256

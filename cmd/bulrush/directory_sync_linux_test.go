@@ -37,7 +37,6 @@ func (w *workspace) requireDirectorySync(directory, commandLine string) string {
 }
 
 func TestCommandsSyncTheParentOfANewDirectory(t *testing.T) {
-	t.Parallel()
 	w := newWorkspace(t)
 	address := w.requireDirectorySync("keys", "keygen --out keys/new/nested/0.key")
 	w.writeFile("accounts.csv", "address,balance\n"+address+",1000\n")

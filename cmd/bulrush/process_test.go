@@ -65,8 +65,9 @@ type workspace struct {
 	configureNode func(index int)
 }
 
-// newWorkspace prints the end of every log if the test fails.
+// newWorkspace makes the test parallel, and prints the end of every log if it fails.
 func newWorkspace(t *testing.T) *workspace {
+	t.Parallel()
 	basePort, err := devnet.FindFreePorts(30)
 	testutil.RequireNoError(t, err)
 	executable, err := os.Executable()

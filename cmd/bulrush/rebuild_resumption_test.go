@@ -4,11 +4,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // Validator 1 returns while the rebuild of validator 0 waits for it. The fetch timeout exceeds that of the test.
 func TestLongRebuildEndsOnceTheChainHasResumed(t *testing.T) {
-	skipUnlessLong(t)
+	testutil.RequireLongTests(t)
 	w := newWorkspace(t)
 	w.eraRounds = 1024
 	processes, _, _ := w.launchFundedNetwork()

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -35,12 +34,6 @@ func (w *workspace) waitForHolder(holder, standby int) {
 	w.waitForReason(standby, "observing", "another home has the signing lease")
 }
 
-func skipUnlessLong(t *testing.T) {
-	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
-		t.Skip("set BULRUSH_LONG_TESTS to run this test")
-	}
-}
-
 // The simulator checks the time of a failover. Here it is only logged.
 func TestStandbyTakesOverFromAPausedAndFromAKilledHolder(t *testing.T) {
 	w := newWorkspace(t)
@@ -70,6 +63,8 @@ func TestStandbyTakesOverFromAPausedAndFromAKilledHolder(t *testing.T) {
 
 // Every block needs validator 0, so its restart is a stall that its standby must not end.
 func TestHeavyValidatorRestartsBesideItsStandbyAndMovesWithTakeOver(t *testing.T) {
+	t.Parallel()
+	testutil.RequireLongTests(t)
 	for _, weights := range [][]int{{2, 1, 1}, {7, 1, 1}} {
 		t.Run(fmt.Sprint(weights), func(t *testing.T) {
 			w := newWorkspace(t)
@@ -96,7 +91,7 @@ func TestHeavyValidatorRestartsBesideItsStandbyAndMovesWithTakeOver(t *testing.T
 
 // A supervisor restarts both homes at once, several times. The quorum needs their key in the last of them.
 func TestLongTwoSupervisedHomesSettleOnOneHolder(t *testing.T) {
-	skipUnlessLong(t)
+	testutil.RequireLongTests(t)
 	w := newWorkspace(t)
 	processes, _, payee := w.launchFundedNetwork()
 	w.waitForRole(0, "holder")

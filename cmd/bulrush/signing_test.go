@@ -52,6 +52,7 @@ func (w *workspace) replaceDisk(process *exec.Cmd, index int) {
 }
 
 func TestRebuiltSigningStateResumesTheSameChain(t *testing.T) {
+	testutil.RequireLongTests(t)
 	w := newWorkspace(t)
 	processes, _, payee := w.launchFundedNetwork()
 	w.requireTransfer(w.getURL(0), "payer.key", payee, 5000)

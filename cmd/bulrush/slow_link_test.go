@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"sync"
 	"testing"
 	"time"
@@ -122,9 +121,8 @@ func (w *workspace) waitForContinuousService(isExpected func(state string) bool)
 }
 
 func TestLongValidatorReturnsOverASlowLink(t *testing.T) {
-	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
-		t.Skip("set BULRUSH_LONG_TESTS to run this test")
-	}
+	t.Parallel()
+	testutil.RequireLongTests(t)
 	for name, test := range map[string]struct {
 		linkShape          string
 		transfersPerSecond int
@@ -138,7 +136,6 @@ func TestLongValidatorReturnsOverASlowLink(t *testing.T) {
 		"2 Mbit per second": {"{delay: 10ms, mbit_per_second: 2}", 1500, 3800 * time.Millisecond, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			w := newWorkspace(t)
 			w.eraRounds, w.snapshotInterval = 256, 1<<20
 			proxy := w.emulateSlowLink(test.linkShape)

@@ -33,8 +33,14 @@ func (f *fixture) selectTimeout(idleTimeout time.Duration) time.Duration {
 	return f.loadProbe.SelectTimeout(idleTimeout, defaultQueryTimeout)
 }
 
+func TestMain(m *testing.M) {
+	if err := os.Unsetenv(genesisVariable); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 func newFixture(t *testing.T) *fixture {
-	t.Setenv(genesisVariable, "")
 	directory, ledger := t.TempDir(), rpctest.NewChain(t, "test")
 	f := &fixture{
 		t: t, ledger: ledger, keyPath: filepath.Join(directory, accountsDirectory, "payer.key"), genesisPath: filepath.Join(directory, "genesis.json"),
@@ -92,6 +98,7 @@ func formatLine(format string, arguments ...any) []string {
 }
 
 func TestFixedCommandsAndFields(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	f.ledger.Order(f.ledger.SignTransfer(0, 0, 10))
 	f.expectJSON(true, formatLine(`{"status":"final","reason":"","outcome":"applied","id":%q,"height":1,"threshold_percent":41,"fee":1}`, f.computeID(0)),
@@ -146,6 +153,7 @@ func TestProofIsVerifiedOffline(t *testing.T) {
 }
 
 func TestPinnedGenesisOverridesTheNode(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	other := rpctest.NewChain(t, "other")
 	other.AdvanceTime(0)
@@ -162,7 +170,6 @@ func TestPinnedGenesisOverridesTheNode(t *testing.T) {
 
 // The inspector is nil, so no connection is possible.
 func TestRemoteNodeNeedsAPinnedGenesis(t *testing.T) {
-	t.Setenv(genesisVariable, "")
 	for _, url := range []string{"http://192.0.2.1:7701", "https://localhost.example", "http://127.0.0.1@node.example"} {
 		current := &invocation{nodes: []string{"http://127.0.0.1:7701", "http://[::1]:7701", url}}
 		if _, err := current.resolveNetwork(t.Context(), nil); !errors.Is(err, errNoGenesis) {

@@ -65,6 +65,7 @@ func (w *pausingWriter) Write(contents []byte) (int, error) {
 }
 
 func TestBlockedOutputDoesNotCountTowardTheTimeout(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	for paymentID := range uint64(300) { // Two pages.
 		f.ledger.Order(f.ledger.SignTransfer(0, paymentID, 1))
@@ -107,6 +108,7 @@ func (newStallBackend) WaitForNewBlocks(ctx context.Context) error {
 }
 
 func TestBlocksArePrintedAtTheStartOfAStall(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	f.ledger.Order(f.ledger.SignTransfer(0, 0, 10))
 	url := f.ledger.StartServer(t, rpc.Config{Backend: newStallBackend{f.ledger}}).URL

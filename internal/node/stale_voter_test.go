@@ -36,6 +36,7 @@ func (p *delayedProcess) Advance(now time.Duration) (time.Duration, error) {
 
 // The delay begins with a time in StateNoQuorum.
 func TestValidatorThatResumesWithOldMessagesIsNotReady(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	nodes, link := createNodesWithParameters(t, []chain.Weight{1, 100_000}, chain.GetDefaultParameters()), new(delayedProcess)
 	nodes[0].hooks.WrapProcess = func(wrapped transport.Process) transport.Process {

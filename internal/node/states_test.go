@@ -69,6 +69,7 @@ func (n *testNode) submitForgedTransfer(t *testing.T) string {
 }
 
 func TestObserverOfAValidatorWithOldMessagesIsNotReady(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	nodes, link := createNodes(t, 4), new(laggingProcess)
 	nodes[0].hooks.WrapProcess = func(wrapped transport.Process) transport.Process {
@@ -103,6 +104,7 @@ func (p *distantProcess) HandleMessage(now time.Duration, peer transport.PeerID,
 }
 
 func TestValidatorWhoseUnitsArriveAfterTheirEraIsReady(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	parameters := chain.GetDefaultParameters()
 	parameters.EraRounds = 4

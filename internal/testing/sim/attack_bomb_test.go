@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 const (
@@ -21,8 +22,6 @@ const (
 	bombMemoryCap = 768 << 20
 	// maxBombPageBytes exceeds one response of the bomb's builder, but not two.
 	maxBombPageBytes = 256 << 10
-	// bombVariable enables the tests that take more than a few seconds or measure the heap.
-	bombVariable = "BULRUSH_BOMB_TESTS"
 )
 
 // bombCost sums, over the honest nodes, their units per round and the most bytes that each fetched from one peer.
@@ -69,14 +68,8 @@ func runLayeredBomb(t *testing.T, seed uint64, forkCount int, script func(*run))
 	return cost
 }
 
-func requireBombTests(t *testing.T) {
-	t.Helper()
-	if os.Getenv(bombVariable) == "" {
-		t.Skipf("set %s=1 to run this test", bombVariable)
-	}
-}
-
 func TestLayeredBombCostDoesNotDependOnItsSize(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	isClose := func(first, second uint64) bool { return 10*max(first, second) <= 11*min(first, second) }
 	// The number of nodes that draw the builder for a request is random, so the sums are compared over all seeds.
@@ -99,7 +92,7 @@ func TestLayeredBombCostDoesNotDependOnItsSize(t *testing.T) {
 }
 
 func TestLayeredBombStaysUnderMemoryCap(t *testing.T) {
-	requireBombTests(t)
+	testutil.RequireLongTests(t)
 	var peakBytes uint64
 	runLayeredBomb(t, 1, 100_000, func(r *run) {
 		r.repeatUntil(func() bool {
@@ -136,7 +129,8 @@ var admissionRemovals = map[string][][2]string{
 }
 
 func TestLayeredBombExhaustsMemoryCapWithoutAdmission(t *testing.T) {
-	requireBombTests(t)
+	t.Parallel()
+	testutil.RequireLongTests(t)
 	directory, replacements := t.TempDir(), map[string]string{}
 	for name, edits := range admissionRemovals {
 		path, err := filepath.Abs(filepath.Join("..", "..", name))

@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"os"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/floodguard"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The cores need several seconds for the start-up messages, and no message is lost.
@@ -44,9 +44,8 @@ func TestPacketFloodersAreDisconnectedAndPacedOnesAreNot(t *testing.T) {
 
 // 50 of 300 validators send each node 20 small requests a second, and five honest validators share a core.
 func TestLongPacketFloodDoesNotDelayTheResumption(t *testing.T) {
-	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
-		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
-	}
+	t.Parallel()
+	testutil.RequireLongTests(t)
 	scenario := GenerateAttackScenario(2300074, 300)
 	scenario.StopsAtResumption = true
 	requireFault(t, runChecked(t, scenario), "request_flood")

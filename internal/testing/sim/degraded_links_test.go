@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // degradationTime is late enough for the estimates to fall, and for a suspension to begin.
@@ -75,7 +76,7 @@ func TestTimeoutFollowsARiseOfAllLinkDelays(t *testing.T) {
 func TestEndOfALongDelayEndsTheBackoff(t *testing.T) {
 	t.Parallel()
 	const maxDelay, duration, minStall = 14 * time.Second, time.Hour, 10 * time.Minute
-	for seed := range uint64(3) {
+	for seed := range testutil.SelectCoverage[uint64](1, 3) {
 		scenario := newDefaultTimingScenario(seed, 5)
 		scenario.addUniformDelay(maxDelay, duration)
 		// A link delivers in order, so the fault lasts until its last delayed message has arrived.
@@ -94,7 +95,7 @@ func TestHealOfAPartialPartitionEndsTheBackoff(t *testing.T) {
 		t.Run(fmt.Sprint("weight ", centerWeight), func(t *testing.T) {
 			t.Parallel()
 			stallCount := 0
-			for seed := range uint64(6) {
+			for seed := range testutil.SelectCoverage[uint64](2, 6) {
 				runStarPartition(t, seed, centerWeight, false)
 				if runStarPartition(t, seed, centerWeight, true) {
 					stallCount++

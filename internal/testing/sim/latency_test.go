@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func measureChecked(t *testing.T, scenario *Scenario, duration time.Duration) *LatencyResult {
@@ -26,6 +28,7 @@ func newSlowRoundScenario(name string, duration time.Duration) *Scenario {
 }
 
 func TestSlowLeadersNeitherSetThePaceNorGetHonestOnesDemoted(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	const duration = 30 * time.Second
 	for behaviors, expectedDemotionCount := range map[string]int{

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // testLeaseAttacks has two-fifteenths of the validators request a lease in every era and censor all other
@@ -75,9 +75,7 @@ func TestRestartsSucceedUnderHostileLeaseRequestsAndCensorship(t *testing.T) {
 }
 
 func TestLongLeaseAttacksAt300Validators(t *testing.T) {
-	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
-		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
-	}
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	testLeaseAttacks(t, 300)
 }

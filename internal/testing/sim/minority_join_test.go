@@ -7,12 +7,13 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // Validator 0 restarts before a 50/50 partition, and receives the era's units only late in it.
 func TestValidatorThatFinishesCatchUpInAMinorityDoesNotReportVoting(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(24) {
+	for seed := range testutil.SelectCoverage[uint64](4, 24) {
 		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
 			t.Parallel()
 			runMinorityJoin(t, seed+1)

@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // readChecker tracks the highest block with a payload that an honest node has reported as final, or proved early.
@@ -86,6 +87,7 @@ func TestConfirmedReadsFollowFinalTransfers(t *testing.T) {
 }
 
 func TestConfirmedReadsFollowFinalTransfersAcrossFailovers(t *testing.T) {
+	testutil.RequireLongTests(t)
 	checkContinuousReads(t, GenerateFailover, false)
 }
 

@@ -102,7 +102,7 @@ func TestRebuildRefusesToReplaceFinalBlocks(t *testing.T) {
 func TestRebuildResumesTheChainDespitePendingUnits(t *testing.T) {
 	t.Parallel()
 	pendingCounts := [2]int{}
-	for seed := range uint64(40) {
+	for seed := range testutil.SelectCoverage[uint64](16, 40) {
 		scenario, rebuilt := newRebuildScenario(seed, 4), chain.ValidatorIndex(seed%2)
 		scenario.Timing, scenario.Parameters.EraRounds = consensus.GetDefaultTiming(), 100
 		scenario.script = func(r *run) {
@@ -206,7 +206,7 @@ func TestRebuildRefusesWhileAQuorumSigns(t *testing.T) {
 // Four of seven validators lose their disks at any point of an era, and the others restart. Two rebuilds run at once.
 func TestConcurrentRebuildsKeepEveryFinalBlock(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(30) {
+	for seed := range testutil.SelectCoverage[uint64](9, 30) {
 		scenario := NewScenario(seed, 7)
 		scenario.script = func(r *run) {
 			lossTime := 2*time.Second + time.Duration(seed)*47*time.Millisecond

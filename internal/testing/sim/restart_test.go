@@ -7,6 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // trackHomes extends the script. After the run, its result lists the nodes whose home id differs from that just before since.
@@ -97,7 +98,7 @@ func TestCrashAtEveryDiskOperation(t *testing.T) {
 			}
 			runChecked(t, scenario)
 			t.Logf("%d disk operations", operationCount)
-			for operation := 1; operation <= operationCount; operation++ {
+			for operation := 1; operation <= operationCount; operation += testutil.SelectCoverage(5, 1) {
 				for _, kind := range []FaultKind{FaultCrashAtOperation, FaultKillAtOperation} {
 					scenario.script, scenario.Faults = nil, []Fault{precedingFault, {
 						Kind: kind, Nodes: []int{1}, Start: precedingFault.Start + 100*time.Millisecond, Duration: 100 * time.Millisecond, Operation: operation,

@@ -7,12 +7,13 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The generated scenario restores two homes from file copies. The seeds select its message schedules.
 func TestHomesRestoredTogetherDoNotSignTwice(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(80) {
+	for seed := range testutil.SelectCoverage[uint64](20, 80) {
 		scenario := GenerateScenario(3, 5)
 		scenario.Seed = seed
 		if result := Run(scenario, Options{}); result.Violation != nil {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -173,9 +172,8 @@ func TestHostileHolderDoesNotDelayTheResumptionOfARestartedValidator(t *testing.
 // A leader sends each validator its own fork of a proposal. The bandwidth is 2 MiB/s at 300 validators,
 // scaled by the square of validatorCount.
 func TestLongKnownIssuePrivateProposalsDelayTheResumption(t *testing.T) {
-	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
-		t.Skip("set BULRUSH_LONG_TESTS=1 to run it")
-	}
+	t.Parallel()
+	testutil.RequireLongTests(t)
 	const validatorCount, attackerCount = 60, 19
 	scenario := newDefaultTimingScenario(1, validatorCount)
 	for index := range scenario.Nodes {

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // runChecked runs scenario and fails the test on any violation.
@@ -29,6 +31,7 @@ func TestFaultFreeNetworkNeedsNoTimeout(t *testing.T) {
 }
 
 func TestThreeHundredValidatorsChangeEras(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	scenario := NewScenario(1, 300)
 	scenario.Parameters.EraRounds, scenario.EraChanges = 4, 1
@@ -52,7 +55,7 @@ func TestSeedReproducesRun(t *testing.T) {
 func TestRandomFaultsKeepPromises(t *testing.T) {
 	t.Parallel()
 	faultCounts := map[FaultKind]int{}
-	RunSeeds(0, 200, runtime.GOMAXPROCS(0), func(seed uint64) *Scenario { return GenerateScenario(seed, 0) }, func(result *Result) bool {
+	RunSeeds(0, testutil.SelectCoverage[uint64](100, 200), runtime.GOMAXPROCS(0), func(seed uint64) *Scenario { return GenerateScenario(seed, 0) }, func(result *Result) bool {
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", result.Scenario.Seed, result.Violation)
 		}

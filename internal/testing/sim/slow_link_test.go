@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 var narrowLinkSeedCount = flag.Uint64("narrow-link-seeds", 0, "number of seeds of the narrow-link test")
@@ -104,10 +104,7 @@ func TestProposalThatIsFortyRoundsLateCostsNoLaterOne(t *testing.T) {
 func TestValidatorOnANarrowLinkServesWithoutInterruptionAndHoldsAllEvidence(t *testing.T) {
 	t.Parallel()
 	upgradeTimes := map[float64]time.Duration{1.65: 75 * time.Second, 1.5: 100 * time.Second}
-	seedCount := uint64(5)
-	if os.Getenv("BULRUSH_LONG_TESTS") != "" {
-		seedCount = 36
-	}
+	seedCount := testutil.SelectCoverage[uint64](1, 36)
 	for seed := uint64(1); seed <= cmp.Or(*narrowLinkSeedCount, seedCount); seed++ {
 		for mbitPerSecond, upgradeTime := range upgradeTimes {
 			t.Run(fmt.Sprintf("seed %d at %g Mbit", seed, mbitPerSecond), func(t *testing.T) {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"os"
 	"testing"
 	"time"
 
@@ -11,21 +10,21 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The chain grows by about 35 blocks per round trip of the returning validator.
 func TestValidatorReturnsOverARoundTripOfOneSecond(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1, 7, 9} {
+	for _, seed := range []uint64{1, 7, 9}[:testutil.SelectCoverage(1, 3)] {
 		checkReturnOverLongRoundTrip(t, NewScenario(seed, 7), 1500)
 	}
 }
 
 // The network signs about one ordinary page of units per round trip, and then more than a page holds.
 func TestValidatorJoinsALargeEraOverALongRoundTrip(t *testing.T) {
-	if os.Getenv("BULRUSH_LONG_TESTS") == "" {
-		t.Skip("set BULRUSH_LONG_TESTS to run this test")
-	}
+	t.Parallel()
+	testutil.RequireLongTests(t)
 	checkReturnOverLongRoundTrip(t, NewScenario(1, 64), 1200)
 	// With the default links, even a fault-free round of 64 validators takes over 40 ms.
 	fastScenario := NewScenario(1, 64)

@@ -254,7 +254,7 @@ func TestSecondHomeNeverSignsBesideItsOriginal(t *testing.T) {
 			h.addStep(12*time.Second, func() { h.dropsMessage = nil })
 		},
 	}
-	for _, weights := range [][]chain.Weight{{1, 1, 1, 1}, {2, 1, 1, 1}, {2, 1, 1}, {7, 1, 1}} {
+	for _, weights := range [][]chain.Weight{{1, 1, 1, 1}, {2, 1, 1, 1}, {2, 1, 1}, {7, 1, 1}}[:testutil.SelectCoverage(1, 4)] {
 		for _, kind := range []FaultKind{FaultRunCopy, FaultRunStandby} {
 			for index, originalFault := range []FaultKind{FaultPause, FaultPartition, FaultDropOutbound, FaultKill} {
 				for name, addFaults := range secondFaults {
@@ -329,7 +329,7 @@ func TestPowerLossOfAllNodesDuringAGrantNeedsNoOperator(t *testing.T) {
 			t.Run(fmt.Sprint("request at ", requestTime, ", star ", isStar), func(t *testing.T) {
 				t.Parallel()
 				leaseEras := map[chain.Era]bool{}
-				for delay := 10 * time.Millisecond; delay < 2400*time.Millisecond; delay += 47 * time.Millisecond {
+				for delay := 10 * time.Millisecond; delay < 2400*time.Millisecond; delay += testutil.SelectCoverage[time.Duration](5, 1) * 47 * time.Millisecond {
 					scenario, lossTime := newLongEraScenario(5), requestTime+delay
 					scenario.StopsAtHeal, scenario.MinDuration = true, lossTime+40*time.Second
 					scenario.Faults = []Fault{{Kind: FaultPowerLoss, Nodes: listIndexes(0, 5), Start: lossTime, Duration: time.Second}}
