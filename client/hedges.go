@@ -41,15 +41,16 @@ func (s *submitter) sendHedges(now time.Time) {
 	}
 }
 
-// leaveLateNode hedges a submission whose node is suspected. If that is silent outside a stall, its other transfers and senders leave it at once.
+// leaveLateNode hedges a submission whose node is suspected. If that is silent, its other transfers and senders leave it at once.
 func (s *submitter) leaveLateNode(late *submission, now time.Time) {
-	entry := late.entry
+	entry, sentAt := late.entry, late.sentAt
 	if s.sendHedge(late, now); late.threshold > DefaultThreshold || len(s.client.nodes.nodes) == 1 {
 		return
 	}
 	late.suspect = entry
-	isSilent := !entry.progressAt.After(s.getAliveTime(now)) && (s.progressAt.After(s.getAliveTime(now)) || len(s.routes) < minComparableRoutes)
-	if stream := s.streams[entry]; stream != nil && late.hedgeCount == 1 && isSilent {
+	// A node that has served later transfers is not silent. In a stall, every node is.
+	isSilent := !entry.progressAt.After(s.getAliveTime(now)) && entry.progressAt.Sub(sentAt) < s.hedging.delay
+	if stream := s.streams[entry]; stream != nil && late.hedgeCount == 1 && isSilent && (s.progressAt.After(s.getAliveTime(now)) || len(s.routes) < minComparableRoutes) {
 		entry.recordSuspicion(2 * s.hedging.delay)
 		for _, open := range stream.written {
 			if open.submission.entry == entry && s.hedges.tokens >= 1 {
