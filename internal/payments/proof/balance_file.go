@@ -1,26 +1,40 @@
 package proof
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
-// balanceFile is the file of a Balance. Every value that it states is checked.
-type balanceFile struct {
+// BalanceFile is the file of a Balance. Every value that it states is checked.
+type BalanceFile struct {
 	fileHeader
 	Address      chain.PublicKey `json:"address"`
 	Opening      *cutoffFields   `json:"opening,omitempty"`
 	Closing      cutoffFields    `json:"closing"`
-	Entries      []entryFields   `json:"entries,omitempty"`
 	EarlierState stateFields     `json:"earlier_state,omitzero"`
 	State        stateFields     `json:"state"`
 	CommitChains []chainFields   `json:"commit_chains"`
 	transitionFields
+	// entries has the field of that name, which is encoded and decoded one element at a time.
+	entries []api.HistoryEntry
 }
+
+const (
+	// MaxStatementLength limits the entries between the states that enclose a statement.
+	MaxStatementLength = 400_000
+	// typicalEntrySize is that of an encoded entry whose block has many.
+	typicalEntrySize = 560
+)
 
 type cutoffFields struct {
 	Cutoff
@@ -41,18 +55,20 @@ func (f stateFields) decodeState() api.AccountProof {
 }
 
 type entryFields struct {
-	Height        chain.Height     `json:"height"`
-	Index         uint32           `json:"index"`
-	Time          chain.Timestamp  `json:"time_ms"`
-	Transfer      *transferFields  `json:"transfer,omitempty"`
-	Outcome       transfer.Outcome `json:"outcome,omitempty"`
-	Path          []chain.Hash     `json:"path,omitempty"`
-	CollectedFees uint64           `json:"collected_fees,omitempty"`
+	Height   chain.Height     `json:"height"`
+	Index    uint32           `json:"index"`
+	Time     chain.Timestamp  `json:"time_ms"`
+	Transfer *transferFields  `json:"transfer,omitempty"`
+	Outcome  transfer.Outcome `json:"outcome,omitempty"`
+	Path     []chain.Hash     `json:"path,omitempty"`
+	// SharedCount is the number of hashes at the end of the previous entry's whole path that follow Path.
+	SharedCount   uint8  `json:"shared_count,omitempty"`
+	CollectedFees uint64 `json:"collected_fees,omitempty"`
 }
 
 // EncodeFile returns the contents of a proof file. statement is the result of Verify, and commitChains cover the heights of ListHeights.
 func (b *Balance) EncodeFile(history *membership.History, statement *Statement, commitChains []*api.CommitChain) ([]byte, error) {
-	file := balanceFile{
+	file := BalanceFile{
 		fileHeader: fileHeader{BalanceFileVersion, history.GetGenesis().ChainID}, Address: b.Address, Closing: cutoffFields{b.Closing, statement.Closing.Balance},
 		EarlierState: buildStateFields(b.EarlierState), State: buildStateFields(b.State), transitionFields: buildTransitionFields(history),
 	}
@@ -62,62 +78,102 @@ func (b *Balance) EncodeFile(history *membership.History, statement *Statement, 
 	for _, commitChain := range commitChains {
 		file.CommitChains = append(file.CommitChains, buildChainFields(commitChain))
 	}
-	for _, entry := range b.Entries {
-		file.Entries = append(file.Entries, entryFields{
-			entry.Height, entry.Index, entry.Time, buildTransferFields(entry.Transfer), entry.Outcome, entry.Path, entry.CollectedFees,
-		})
+	encoded, err := json.Marshal(&file)
+	contents := bytes.NewBuffer(slices.Grow(bytes.TrimSuffix(encoded, []byte("}")), len(b.Entries)*typicalEntrySize))
+	contents.WriteString(`,"entries":[` + "\n")
+	encoder := json.NewEncoder(contents)
+	var previousPath []chain.Hash
+	for index, entry := range b.Entries {
+		ownPath, sharedCount := entry.Path, uint8(0)
+		for ; len(ownPath) > 0 && len(previousPath) > 0 && ownPath[len(ownPath)-1] == previousPath[len(previousPath)-1]; sharedCount++ {
+			ownPath, previousPath = ownPath[:len(ownPath)-1], previousPath[:len(previousPath)-1]
+		}
+		if previousPath = entry.Path; index > 0 {
+			contents.WriteByte(',')
+		}
+		err = cmp.Or(err, encoder.Encode(entryFields{entry.Height, entry.Index, entry.Time, buildTransferFields(entry.Transfer), entry.Outcome, ownPath, sharedCount, entry.CollectedFees}))
 	}
-	return encodeFile(&file)
+	return finishFile(append(contents.Bytes(), "]}"...), err)
 }
 
-// VerifyBalanceFile returns the proof in a file of the chain of history, what it shows, and the
-// lowest threshold of its commit chains, which is at least minimumThreshold.
-func VerifyBalanceFile(
-	contents []byte, history *membership.History, minimumThreshold chain.Percent,
-) (*Balance, *Statement, chain.Percent, error) {
-	var file balanceFile
-	if err := decodeFile(contents, &file, history, BalanceFileVersion); err != nil {
-		return nil, nil, 0, err
+func (f *BalanceFile) decodeJSON(encoded []byte) error {
+	if err := fileio.ValidateJSON(encoded); err != nil {
+		return err
 	}
-	commits, threshold, err := verifyChainFields(file.CommitChains, history, minimumThreshold)
+	decoder, otherFields := json.NewDecoder(bytes.NewReader(encoded)), map[string]*json.RawMessage{}
+	decoder.DisallowUnknownFields()
+	err := visitFields(decoder, func(name string) (bool, error) {
+		if name == "entries" {
+			return true, f.decodeEntries(decoder)
+		}
+		otherFields[name] = new(json.RawMessage)
+		return true, decoder.Decode(otherFields[name])
+	})
+	remainder, encodingErr := json.Marshal(otherFields)
+	return cmp.Or(err, encodingErr, fileio.DecodeJSON(remainder, f))
+}
+
+func (f *BalanceFile) decodeEntries(decoder *json.Decoder) error {
+	if opening, err := decoder.Token(); err != nil || opening != json.Delim('[') {
+		return cmp.Or(err, errors.New("entries is not a list"))
+	}
+	for path := []chain.Hash(nil); decoder.More(); {
+		var fields entryFields
+		err := decoder.Decode(&fields)
+		signed, transferErr := fields.Transfer.decodeTransfer()
+		if sharedCount := int(fields.SharedCount); sharedCount > len(path) || len(fields.Path)+sharedCount > transfer.MaxPathLength {
+			err = fmt.Errorf("the path has %d hashes and shares %d of %d", len(fields.Path), sharedCount, len(path))
+		} else if len(f.entries) == MaxStatementLength {
+			err = fmt.Errorf("a file has at most %d", MaxStatementLength)
+		}
+		if err = cmp.Or(err, transferErr); err != nil {
+			return fmt.Errorf("entries[%d]: %w", len(f.entries), err)
+		}
+		path = slices.Concat(fields.Path, path[len(path)-int(fields.SharedCount):])
+		f.entries = append(f.entries, api.HistoryEntry{
+			Entry: api.Entry{Outcome: fields.Outcome, Transfer: signed}, Position: api.Position{Height: fields.Height, Index: fields.Index},
+			Time: fields.Time, CollectedFees: fields.CollectedFees, Path: path,
+		})
+	}
+	_, err := decoder.Token()
+	return err
+}
+
+// DecodeBalanceFile parses a balance file of the chain of history, to which it adds the file's transitions. The caller must Verify it.
+func DecodeBalanceFile(contents []byte, history *membership.History) (*BalanceFile, error) {
+	file := new(BalanceFile)
+	return file, decodeFile(contents, file, history, BalanceFileVersion)
+}
+
+// Verify returns the proof in the file, what it shows, and the lowest threshold of its commit chains, which is at least minimumThreshold.
+func (f *BalanceFile) Verify(history *membership.History, minimumThreshold chain.Percent) (*Balance, *Statement, chain.Percent, error) {
+	commits, threshold, err := verifyChainFields(f.CommitChains, history, minimumThreshold)
 	if err != nil {
 		return nil, nil, 0, err
 	}
-	balance, err := file.decodeBalance()
-	if err != nil {
-		return nil, nil, 0, err
-	}
+	balance := f.buildBalance()
 	statement, err := balance.Verify(history.GetLatest().Network, commits)
 	switch {
 	case err != nil:
-	case file.Closing.Balance != statement.Closing.Balance:
-		err = fmt.Errorf("%w: the file states the closing balance %d, but proves %d", chain.ErrInvalid, file.Closing.Balance, statement.Closing.Balance)
-	case file.Opening != nil && file.Opening.Balance != statement.Opening.Balance:
-		err = fmt.Errorf("%w: the file states the opening balance %d, but proves %d", chain.ErrInvalid, file.Opening.Balance, statement.Opening.Balance)
+	case f.Closing.Balance != statement.Closing.Balance:
+		err = fmt.Errorf("%w: the file states the closing balance %d, but proves %d", chain.ErrInvalid, f.Closing.Balance, statement.Closing.Balance)
+	case f.Opening != nil && f.Opening.Balance != statement.Opening.Balance:
+		err = fmt.Errorf("%w: the file states the opening balance %d, but proves %d", chain.ErrInvalid, f.Opening.Balance, statement.Opening.Balance)
 	}
 	return balance, statement, threshold, err
 }
 
-func (f *balanceFile) decodeBalance() (*Balance, error) {
-	balance := &Balance{Address: f.Address, EarlierState: f.EarlierState.decodeState(), State: f.State.decodeState(), Closing: f.Closing.Cutoff}
+func (f *BalanceFile) buildBalance() *Balance {
+	balance := &Balance{Address: f.Address, EarlierState: f.EarlierState.decodeState(), State: f.State.decodeState(), Entries: f.entries, Closing: f.Closing.Cutoff}
 	if f.Opening != nil {
 		balance.Opening = &f.Opening.Cutoff
 	}
-	for index, fields := range f.Entries {
-		signed, err := fields.Transfer.decodeTransfer()
-		if err != nil {
-			return nil, fmt.Errorf("entries[%d]: %w", index, err)
+	for index := range f.entries {
+		if entry := &f.entries[index]; entry.Transfer != nil {
+			entry.ID = entry.Transfer.ComputeID(f.ChainID)
 		}
-		entry := api.HistoryEntry{
-			Entry: api.Entry{Outcome: fields.Outcome, Transfer: signed}, Position: api.Position{Height: fields.Height, Index: fields.Index},
-			Time: fields.Time, CollectedFees: fields.CollectedFees, Path: fields.Path,
-		}
-		if signed != nil {
-			entry.ID = signed.ComputeID(f.ChainID)
-		}
-		balance.Entries = append(balance.Entries, entry)
 	}
-	return balance, nil
+	return balance
 }
 
 // verifyChainFields returns the commits of all chains and their lowest threshold.

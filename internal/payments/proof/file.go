@@ -2,6 +2,7 @@ package proof
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -138,8 +139,9 @@ func (f *transferFields) decodeTransfer() (*transfer.Transfer, error) {
 	return signed, nil
 }
 
-func encodeFile(file any) ([]byte, error) {
-	contents, err := json.MarshalIndent(file, "", "  ")
+func encodeFile(file any) ([]byte, error) { return finishFile(json.MarshalIndent(file, "", "  ")) }
+
+func finishFile(contents []byte, err error) ([]byte, error) {
 	if len(contents) >= MaxFileSize {
 		return nil, fmt.Errorf("the proof has %d bytes, and a proof file holds at most %d", len(contents), MaxFileSize)
 	}
@@ -152,10 +154,35 @@ func parseHeader(contents []byte) (header fileHeader, _ error) {
 	if len(contents) > MaxFileSize {
 		return header, fmt.Errorf("proof file exceeds the limit of %d bytes", MaxFileSize)
 	}
-	if err := json.NewDecoder(bytes.NewReader(trimByteOrderMark(contents))).Decode(&header); err != nil {
+	// Both fields usually come first, so this does not parse a long file.
+	var ignored json.RawMessage
+	decoder, fields := json.NewDecoder(bytes.NewReader(trimByteOrderMark(contents))), map[string]any{"version": &header.Version, "chain_id": &header.ChainID}
+	err := visitFields(decoder, func(name string) (bool, error) {
+		destination := cmp.Or[any](fields[name], &ignored)
+		delete(fields, name)
+		return len(fields) > 0, decoder.Decode(destination)
+	})
+	if err != nil {
 		return header, fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
 	}
 	return header, nil
+}
+
+// visitFields calls decodeValue, which must consume one value, for each field of the next object, until that returns false.
+func visitFields(decoder *json.Decoder, decodeValue func(name string) (continues bool, _ error)) error {
+	if opening, err := decoder.Token(); err != nil || opening != json.Delim('{') {
+		return cmp.Or(err, errors.New("the value is not an object"))
+	}
+	for decoder.More() {
+		token, err := decoder.Token()
+		name, _ := token.(string)
+		if err != nil {
+			return err
+		} else if continues, err := decodeValue(name); err != nil || !continues {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetFileVersion returns the version that a proof file states, or 0.
@@ -174,8 +201,17 @@ func IsFile(contents []byte) bool {
 		len(signatures.Certificate)+len(signatures.SummitProof)+len(signatures.CommitChains) > 0
 }
 
+type fileFields interface {
+	// decodeJSON has the checks of fileio.DecodeJSON.
+	decodeJSON(encoded []byte) error
+	listTransitions() [][]byte
+}
+
+func (f *proofFile) decodeJSON(encoded []byte) error  { return fileio.DecodeJSON(encoded, f) }
+func (f *expiryFile) decodeJSON(encoded []byte) error { return fileio.DecodeJSON(encoded, f) }
+
 // decodeFile parses a proof file that has one of versions, and adds its transitions to history.
-func decodeFile(contents []byte, file interface{ listTransitions() [][]byte }, history *membership.History, versions ...int) error {
+func decodeFile(contents []byte, file fileFields, history *membership.History, versions ...int) error {
 	network := history.GetGenesis()
 	switch header, err := parseHeader(contents); {
 	case err != nil:
@@ -185,7 +221,7 @@ func decodeFile(contents []byte, file interface{ listTransitions() [][]byte }, h
 	case header.ChainID != network.ChainID:
 		return fmt.Errorf("proof file is for chain id %s, but the genesis has chain id %s", header.ChainID, network.ChainID)
 	}
-	if err := fileio.DecodeJSON(trimByteOrderMark(contents), file); err != nil {
+	if err := file.decodeJSON(trimByteOrderMark(contents)); err != nil {
 		return fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
 	}
 	return history.AddEncodedTransitions(1, file.listTransitions())

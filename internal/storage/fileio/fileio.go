@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -23,8 +24,11 @@ func NewTextReader(source io.Reader) io.Reader {
 	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
 }
 
-// DecodeText applies NewTextReader to encoded.
+// DecodeText applies NewTextReader to encoded. It returns encoded itself if that starts with ASCII, and so has no byte order mark.
 func DecodeText(encoded []byte) ([]byte, error) {
+	if len(encoded) > 0 && encoded[0] < utf8.RuneSelf {
+		return encoded, nil
+	}
 	return io.ReadAll(NewTextReader(bytes.NewReader(encoded)))
 }
 
@@ -35,14 +39,18 @@ func ReadText(path string, maxSize int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	encoded, err := io.ReadAll(io.LimitReader(file, maxSize+1))
+	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	if int64(len(encoded)) > maxSize {
+	// The size of a pipe is unknown, so the buffer can still grow.
+	encoded := bytes.NewBuffer(make([]byte, 0, min(info.Size(), maxSize)+bytes.MinRead+1))
+	if size, err := encoded.ReadFrom(io.LimitReader(file, maxSize+1)); err != nil {
+		return nil, err
+	} else if size > maxSize {
 		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, maxSize)
 	}
-	return DecodeText(encoded)
+	return DecodeText(encoded.Bytes())
 }
 
 // WriteAtomically durably replaces path with what writeContent writes. After a

@@ -2,10 +2,10 @@ package fileio
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"unicode"
 )
@@ -24,43 +24,49 @@ func DecodeJSON(encoded []byte, destination any) error {
 
 // ValidateJSON returns an error unless encoded is one JSON value whose objects have distinct, lower-case field names.
 func ValidateJSON(encoded []byte) error {
-	// This pass also limits the depth for validateFieldNames.
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	if err := decoder.Decode(new(json.RawMessage)); err != nil {
-		return err
+	if !json.Valid(encoded) {
+		return cmp.Or(json.NewDecoder(bytes.NewReader(encoded)).Decode(new(json.RawMessage)), errors.New("json: data after the top-level value"))
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("json: data after the top-level value")
+	// The syntax is valid, so a colon outside a string follows a field name of the innermost open object.
+	var lastString []byte
+	var openObjects []map[string]bool
+	for offset := 0; offset < len(encoded); offset++ {
+		switch encoded[offset] {
+		case '{':
+			openObjects = append(openObjects, map[string]bool{})
+		case '}':
+			openObjects = openObjects[:len(openObjects)-1]
+		case '"':
+			start := offset
+			for offset++; encoded[offset] != '"'; offset++ {
+				if encoded[offset] == '\\' {
+					offset++
+				}
+			}
+			lastString = encoded[start : offset+1]
+		case ':':
+			if err := addFieldName(openObjects[len(openObjects)-1], lastString); err != nil {
+				return err
+			}
+		}
 	}
-	tokens := json.NewDecoder(bytes.NewReader(encoded))
-	tokens.UseNumber()
-	return validateFieldNames(tokens)
+	return nil
 }
 
-// validateFieldNames consumes one value of a valid document.
-func validateFieldNames(tokens *json.Decoder) error {
-	opening, err := tokens.Token()
-	if _, isComposite := opening.(json.Delim); err != nil || !isComposite {
-		return err
+// addFieldName adds the value of a valid JSON string to names.
+func addFieldName(names map[string]bool, quoted []byte) error {
+	name := string(quoted[1 : len(quoted)-1])
+	if strings.Contains(name, `\`) {
+		unquoted := new(string)
+		_ = json.Unmarshal(quoted, unquoted)
+		name = *unquoted
 	}
-	for names := map[string]bool{}; tokens.More(); {
-		if opening == json.Delim('{') {
-			token, err := tokens.Token()
-			name, _ := token.(string)
-			switch {
-			case err != nil:
-				return err
-			case strings.ContainsFunc(name, func(character rune) bool { return character > unicode.MaxASCII || unicode.IsUpper(character) }):
-				return fmt.Errorf("json: unknown field %.60q; field names are lower-case", name)
-			case names[name]:
-				return fmt.Errorf("json: field %.60q occurs twice in one object", name)
-			}
-			names[name] = true
-		}
-		if err := validateFieldNames(tokens); err != nil {
-			return err
-		}
+	switch {
+	case strings.ContainsFunc(name, func(character rune) bool { return character > unicode.MaxASCII || unicode.IsUpper(character) }):
+		return fmt.Errorf("json: unknown field %.60q; field names are lower-case", name)
+	case names[name]:
+		return fmt.Errorf("json: field %.60q occurs twice in one object", name)
 	}
-	_, err = tokens.Token()
-	return err
+	names[name] = true
+	return nil
 }
