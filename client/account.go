@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -40,9 +39,14 @@ type provedState struct {
 	proof api.AccountProof
 }
 
-func verifyState(commit *chain.Commit, address Address, encoded []byte) (provedState, error) {
-	account, err := accountproof.Verify(commit, address, encoded)
-	return provedState{account, api.AccountProof{CommitHeight: commit.Height, Encoded: encoded}}, markMalformed(err)
+// proveState verifies an account proof that source has given for the commit at height.
+func (c *Client) proveState(ctx context.Context, source *node, address Address, height Height, encoded []byte) (provedState, error) {
+	proved, err := c.proveCommitWithRetries(ctx, max(height, 1), DefaultThreshold, source)
+	if err != nil {
+		return provedState{}, err
+	}
+	account, err := accountproof.Verify(&proved.commit, address, encoded)
+	return provedState{account, api.AccountProof{CommitHeight: proved.commit.Height, Encoded: encoded}}, err
 }
 
 func exportAccount(network *chain.Network, address Address, state *accountproof.Account) Account {
@@ -56,13 +60,14 @@ func exportAccount(network *chain.Network, address Address, state *accountproof.
 // GetAccount returns a proved state that reflects every transfer that was final before the call, if one of up to
 // three nodes is honest and current. Together with ErrStale, it returns the latest state that has a proof.
 func (c *Client) GetAccount(ctx context.Context, address Address) (Account, error) {
-	latest, err := c.findLatestState(ctx, address)
 	if c.skipProofs {
+		latest, err := c.findLatestReport(ctx, latestQuery{address: address, nodeCount: 1, isTrusted: true})
 		return Account{
 			Exists: latest.GetExists(), Balance: latest.GetBalance(), SpendableBalance: latest.GetSpendableBalance(),
 			EntryCount: latest.GetEntryCount(), Height: Height(latest.GetHeight()), Time: exportTime(chain.Timestamp(latest.GetBlockTimeMs())),
 		}, err
 	}
+	latest, err := c.findLatestState(ctx, address)
 	return exportAccount(c.getLatestNetwork(), address, &latest.state.Account), err
 }
 
@@ -75,10 +80,11 @@ func (c *Client) HasAccounts(ctx context.Context, addresses []Address) ([]bool, 
 		response, err := callMethod(ctx, target.getService().FindAccounts, request)
 		exists := make([]bool, len(addresses))
 		for index := 0; index < min(len(addresses), len(response.GetAccounts())) && err == nil; index++ {
-			report := latestReport{GetAccountResponse: response.GetAccounts()[index], source: target}
-			if exists[index] = report.GetExists(); exists[index] && !c.skipProofs {
-				err = c.proveReport(ctx, latestQuery{address: addresses[index], withProof: true}, &report)
-				exists[index] = report.state.Exists
+			account := response.GetAccounts()[index]
+			if exists[index] = account.GetExists(); exists[index] && !c.skipProofs {
+				var state provedState
+				state, err = c.proveState(ctx, target, addresses[index], Height(account.GetHeight()), account.GetProof())
+				exists[index] = state.Exists
 			}
 		}
 		return exists, err
@@ -98,74 +104,47 @@ func (c *Client) HasAccounts(ctx context.Context, addresses []Address) ([]bool, 
 }
 
 func (c *Client) findLatestState(ctx context.Context, address Address) (latestReport, error) {
-	if c.skipProofs {
-		return c.findLatestReport(ctx, latestQuery{address: address, nodeCount: 1})
-	}
 	return c.findLatestReport(ctx, latestQuery{address: address, withProof: true, nodeCount: confirmationCount})
 }
 
 // GetAccount is Client.GetAccount with the genesis of FetchNetwork, so it trusts most of the responding nodes.
 func (i *Inspector) GetAccount(ctx context.Context, address Address) (Account, error) {
-	exported, err := i.FetchNetwork(ctx, nil)
+	network, err := i.FetchNetwork(ctx, nil)
 	if err != nil {
 		return Account{}, err
 	}
-	history, err := importNetwork(exported)
+	reader, err := newClient(i, Config{Network: network})
 	if err != nil {
 		return Account{}, err
 	}
-	reader := &Client{Inspector: i, network: history.GetGenesis(), epochs: newEpochTracker(history, exported.Anchor), verifier: history.GetVerifier(), commits: new(commitCache)}
 	return reader.GetAccount(ctx, address)
 }
 
 // GetActivationNonce returns the proved number of transfers that address sent before the activation of rules version 2.
 func (c *Client) GetActivationNonce(ctx context.Context, address Address) (uint64, error) {
-	state, err := c.findActivationState(ctx, address)
+	_, state, err := c.findEnclosingStates(ctx, address, 0, false)
 	return state.Nonce, err
 }
 
-func (c *Client) findActivationState(ctx context.Context, address Address) (provedState, error) {
-	return runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (provedState, error) {
-		_, first, err := c.fetchEnclosingStates(ctx, target, address, 0)
-		if err == nil && !first.IsActivation {
-			err = fmt.Errorf("%w: the state at height %d is not that of the activation", ErrInvalid, first.Height)
+// findEnclosingStates returns the nearest states at or below and at or above height that an archive can prove. Height 0 selects the
+// activation. Without needsEarlier, a missing earlier state is zero, which has the right EntryCount for height 0.
+func (c *Client) findEnclosingStates(ctx context.Context, address Address, height Height, needsEarlier bool) (earlier, later provedState, _ error) {
+	request := &bulrushv1.GetAccountProofsRequest{Address: address.String(), Height: uint64(height)}
+	states, err := queryArchives(ctx, c, func(ctx context.Context, target *node) (states [2]provedState, _ error) {
+		response, err := callMethod(ctx, target.getService().GetAccountProofs, request)
+		for index, message := range []*bulrushv1.AccountProof{response.GetEarlier(), response.GetLater()} {
+			if err == nil && (message != nil || index == 1) {
+				states[index], err = c.proveState(ctx, target, address, Height(message.GetCommitHeight()), message.GetProof())
+			}
 		}
-		return first, err
-	})
-}
-
-// findEnclosingStates returns the results of fetchEnclosingStates from an archive.
-func (c *Client) findEnclosingStates(ctx context.Context, address Address, height Height) (earlier, later provedState, err error) {
-	states, err := queryArchives(ctx, c, func(ctx context.Context, target *node) (states [2]provedState, err error) {
-		states[0], states[1], err = c.fetchEnclosingStates(ctx, target, address, height)
+		switch earlier, later := &states[0], &states[1]; {
+		case err != nil:
+		case earlier.Height > height || later.Height < height || (height == 0 && !later.IsActivation):
+			err = fmt.Errorf("%w: the states at heights %d and %d do not enclose height %d", ErrInvalid, earlier.Height, later.Height, height)
+		case needsEarlier && earlier.proof.Encoded == nil:
+			err = fmt.Errorf("its earliest state is at height %d, above %d", later.Height, height)
+		}
 		return states, err
 	})
 	return states[0], states[1], err
-}
-
-// fetchEnclosingStates returns the nearest states at or below and at or above height that target can prove.
-// If it has no earlier one, that is zero, which has the right EntryCount for height 0.
-func (c *Client) fetchEnclosingStates(ctx context.Context, target *node, address Address, height Height) (earlier, later provedState, _ error) {
-	response, err := callMethod(ctx, target.getService().GetAccountProofs, &bulrushv1.GetAccountProofsRequest{
-		Address: address.String(), Height: uint64(height),
-	})
-	if err != nil {
-		return earlier, later, err
-	}
-	verifyMessage := func(message *bulrushv1.AccountProof) (provedState, error) {
-		proved, err := c.proveCommitWithRetries(ctx, max(Height(message.GetCommitHeight()), 1), DefaultThreshold, target)
-		if err != nil {
-			return provedState{}, err
-		}
-		return verifyState(&proved.commit, address, message.GetProof())
-	}
-	var earlierErr error
-	if message := response.GetEarlier(); message != nil {
-		earlier, earlierErr = verifyMessage(message)
-	}
-	later, err = verifyMessage(response.GetLater())
-	if err = errors.Join(earlierErr, err); err == nil && (earlier.Height > height || later.Height < height) {
-		err = fmt.Errorf("%w: the states at heights %d and %d do not enclose height %d", ErrInvalid, earlier.Height, later.Height, height)
-	}
-	return earlier, later, err
 }

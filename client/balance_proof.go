@@ -8,13 +8,11 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/types"
 )
-
-// maxStatementLength limits the entries between the states that enclose a statement. No proof file could hold more.
-const maxStatementLength = 400_000
 
 // BalanceProof is a verified proof of the Account of Address. If it has an Opening, it is a statement.
 type BalanceProof struct {
@@ -34,13 +32,16 @@ type BalanceProof struct {
 
 	verified  *proof.Balance
 	statement *proof.Statement
+	threshold Percent
 }
 
-func exportBalance(network *chain.Network, balance *proof.Balance, statement *proof.Statement) *BalanceProof {
+func (b *BalanceProof) getThreshold() Percent { return b.threshold }
+
+func exportBalance(network *chain.Network, balance *proof.Balance, statement *proof.Statement, threshold Percent) *BalanceProof {
 	exported := &BalanceProof{
 		Account: exportAccount(network, balance.Address, &statement.Closing), Address: balance.Address,
 		At: exportTime(balance.Closing.Time), Entries: exportHistoryEntries(network, statement.Entries),
-		Balances: slices.Clone(statement.Balances), verified: balance, statement: statement,
+		Balances: slices.Clone(statement.Balances), verified: balance, statement: statement, threshold: threshold,
 	}
 	if balance.Opening != nil {
 		if exported.Opening = new(exportAccount(network, balance.Address, &statement.Opening)); balance.Opening.Time != 0 {
@@ -51,9 +52,9 @@ func exportBalance(network *chain.Network, balance *proof.Balance, statement *pr
 }
 
 // ProveBalance returns the state of address after the last block with a time of at most at, which takes
-// an archive. If at is zero, it returns the result of GetAccount. It verifies proofs even with Config.SkipProofs.
+// an archive. If at is zero, it returns the result of GetAccount.
 func (c *Client) ProveBalance(ctx context.Context, address Address, at time.Time) (*BalanceProof, error) {
-	return c.withProofs().proveCutoffs(ctx, &proof.Balance{Address: address, Closing: buildCutoff(at, 0)})
+	return c.proveCutoffs(ctx, &proof.Balance{Address: address, Closing: buildCutoff(at, 0)})
 }
 
 // ProveStatement is ProveBalance at until, with the entries of the blocks from the time since on and the state before them.
@@ -62,7 +63,7 @@ func (c *Client) ProveStatement(ctx context.Context, address Address, since, unt
 	if !until.IsZero() && since.After(until) {
 		return nil, fmt.Errorf("since %s is after until %s", since, until)
 	}
-	return c.withProofs().proveCutoffs(ctx, &proof.Balance{Address: address, Opening: new(buildCutoff(since, -1)), Closing: buildCutoff(until, 0)})
+	return c.proveCutoffs(ctx, &proof.Balance{Address: address, Opening: new(buildCutoff(since, -1)), Closing: buildCutoff(until, 0)})
 }
 
 // buildCutoff returns the cutoff at instant plus offset, without its height. It has no time if instant is zero.
@@ -71,11 +72,6 @@ func buildCutoff(instant time.Time, offset time.Duration) proof.Cutoff {
 		return proof.Cutoff{}
 	}
 	return proof.Cutoff{Time: max(types.NewTimestamp(instant.Add(offset)), 1)}
-}
-
-// withProofs returns a client for reads that ignores Config.SkipProofs.
-func (c *Client) withProofs() *Client {
-	return &Client{Inspector: c.Inspector, network: c.network, epochs: c.epochs, verifier: c.verifier, commits: c.commits}
 }
 
 // proveCutoffs completes balance, which has its address and the times of its cutoffs. A result can come with ErrStale.
@@ -98,9 +94,9 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 	} else {
 		earlier, later, err = c.encloseCutoff(ctx, balance.Address, &balance.Closing)
 	}
-	if count := later.EntryCount - earlier.EntryCount; err == nil && balance.Opening != nil && count > maxStatementLength {
+	if count := later.EntryCount - earlier.EntryCount; err == nil && balance.Opening != nil && count > proof.MaxStatementLength {
 		return nil, fmt.Errorf("the account has %d entries from height %d to %d, expected at most %d; shorten the period, or list its history",
-			count, earlier.Height+1, later.Height, maxStatementLength)
+			count, earlier.Height+1, later.Height, proof.MaxStatementLength)
 	}
 	if balance.EarlierState, balance.State = earlier.proof, later.proof; err == nil && earlier.proof.Encoded != nil {
 		reader := segmentReader{client: c, address: balance.Address, earlier: &earlier.Account, later: &later.Account, keepsPaths: true, onProgress: func() {}}
@@ -117,26 +113,20 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 	if err != nil {
 		return nil, err
 	}
-	return exportBalance(c.getLatestNetwork(), balance, statement), staleErr
+	return exportBalance(c.getLatestNetwork(), balance, statement, DefaultThreshold), staleErr
 }
 
 // encloseCutoff sets the height of cutoff, which is that of the activation if it has no time, and returns the nearest provable states.
 func (c *Client) encloseCutoff(ctx context.Context, address Address, cutoff *proof.Cutoff) (earlier, later provedState, err error) {
 	if cutoff.Time == 0 {
-		earlier, err = c.findActivationState(ctx, address)
+		_, earlier, err = c.findEnclosingStates(ctx, address, 0, false)
 		cutoff.Height = earlier.Height
 		return earlier, earlier, err
 	}
 	if cutoff.Height, err = c.FindLastHeight(ctx, cutoff.Time.ToTime()); err != nil {
 		return earlier, later, err
 	}
-	states, err := queryArchives(ctx, c, func(ctx context.Context, target *node) (states [2]provedState, err error) {
-		if states[0], states[1], err = c.fetchEnclosingStates(ctx, target, address, cutoff.Height); err == nil && states[0].proof.Encoded == nil {
-			err = fmt.Errorf("its earliest state is at height %d, above %d", states[1].Height, cutoff.Height)
-		}
-		return states, err
-	})
-	return states[0], states[1], err
+	return c.findEnclosingStates(ctx, address, cutoff.Height, true)
 }
 
 // EncodeBalanceFile downloads the certificates of a result of ProveBalance or ProveStatement. It returns
@@ -163,13 +153,11 @@ func (c *Client) EncodeBalanceFile(ctx context.Context, balance *BalanceProof) (
 
 // VerifyBalanceFile is VerifyProofFile for the result of EncodeBalanceFile. The state need not be the latest.
 func VerifyBalanceFile(contents []byte, network *Network, threshold Percent) (*BalanceProof, Percent, error) {
-	trusted, threshold, err := resolveFileArguments(network, threshold)
-	if err != nil {
-		return nil, 0, err
-	}
-	balance, statement, reached, err := proof.VerifyBalanceFile(contents, trusted, threshold)
-	if err != nil {
-		return nil, 0, markMalformed(err)
-	}
-	return exportBalance(trusted.GetLatest().Network, balance, statement), reached, nil
+	return addThreshold(verifyFile(contents, network, threshold, proof.DecodeBalanceFile, func(file *proof.BalanceFile, trusted *membership.History, threshold Percent) (*BalanceProof, error) {
+		balance, statement, reached, err := file.Verify(trusted, threshold)
+		if err != nil {
+			return nil, markMalformed(err)
+		}
+		return exportBalance(trusted.GetLatest().Network, balance, statement, reached), nil
+	}))
 }

@@ -122,6 +122,8 @@ func TestChangedBalanceFileIsRejected(t *testing.T) {
 			"order":          func(file, _ jsonObject) { slices.Reverse(getEntries(file)) },
 			"amount":         func(file, _ jsonObject) { getEntries(file)[0].(jsonObject)["transfer"].(jsonObject)["amount"] = 2 },
 			"added fees":     func(file, _ jsonObject) { getEntries(file)[0].(jsonObject)["collected_fees"] = 2 },
+			"shared hashes":  func(file, _ jsonObject) { getEntries(file)[1].(jsonObject)["shared_count"] = 1 },
+			"no such hashes": func(file, _ jsonObject) { getEntries(file)[0].(jsonObject)["shared_count"] = 1 },
 			"late start":     func(file, _ jsonObject) { file["earlier_state"], file["entries"] = file["state"], []any{} },
 			"no start":       func(file, _ jsonObject) { delete(file, "earlier_state"); delete(file, "entries") },
 			"early end":      func(file, _ jsonObject) { file["state"], file["entries"] = file["earlier_state"], []any{} },

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ const (
 	// blockWaitTime is how long a node holds a request for a block that is not final yet.
 	blockWaitTime   = 5 * time.Second
 	blockHedgeDelay = time.Second
-	// pageTimeout ends a query in which no node responds, fails or sends progressBytes.
+	// pageTimeout ends the first query for a page, and doubles with each that exceeds it, so that a slow link suffices.
 	// It also limits the wait for nodes that fail while the others have pruned a block.
 	pageTimeout    = time.Minute
 	pageRetryDelay = 250 * time.Millisecond
@@ -46,6 +47,12 @@ type BlockRange struct {
 	HeadersOnly bool
 }
 
+// blockQuery is a range in which only the transfers that isSelected accepts need valid signatures.
+type blockQuery struct {
+	BlockRange
+	isSelected func(*api.Entry) bool
+}
+
 // StreamBlocks yields each block of the range once, in order, waiting for blocks
 // that are not final yet. It continues on another node if one fails, stalls or
 // sends invalid data, and retries unreachable nodes until ctx ends. An error,
@@ -55,45 +62,74 @@ type BlockRange struct {
 // The proof covers every field of a block. A transfer's signature is verified against its sender.
 func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[*Block, error] {
 	return func(yield func(*Block, error) bool) {
-		remaining := blocks
-		var err error
-		remaining.From = max(blocks.From, 1)
-		if remaining.Threshold, err = resolveThreshold(blocks.Threshold); err == nil && blocks.To != 0 && remaining.From > blocks.To {
-			err = fmt.Errorf("first height %d is above last height %d", remaining.From, blocks.To)
-		}
-		var source atomic.Pointer[node]
-		var last *api.Block
-		for reviewedAt := time.Now(); err == nil && (remaining.To == 0 || remaining.From <= remaining.To); {
-			policy := queryPolicy{preferred: &source, hedgeDelay: blockHedgeDelay}
-			if last != nil && min(time.Since(reviewedAt), time.Since(last.Commit.Time.ToTime())) > maxStreamLag {
-				reviewedAt, policy.fallback = time.Now(), source.Load()
-				source.Store(c.nodes.selectNode(rand.Uint64(), policy.fallback))
-			}
-			var page []*api.Block
-			if page, err = retryRead(ctx, c, func() ([]*api.Block, error) { return c.queryPage(ctx, remaining, policy) }); err != nil {
-				break
-			}
-			if !c.skipProofs && last != nil && page[0].Commit.Previous != last.Commit.ComputeHash() {
-				err = fmt.Errorf("%w: the certified blocks at heights %d and %d conflict, so Byzantine weight exceeds the threshold", ErrInvalid, last.Commit.Height, remaining.From)
-				break
-			}
-			last, remaining.From = new(*page[len(page)-1]), remaining.From+Height(len(page))
+		err := c.visitPages(ctx, blockQuery{blocks, func(*api.Entry) bool { return true }}, func(page []*api.Block) error {
 			for _, block := range page {
 				if !yield(exportBlock(c.getLatestNetwork(), block), nil) {
-					return
+					return errVisitStopped
 				}
 			}
-		}
-		if err != nil {
+			return nil
+		})
+		if err != nil && !errors.Is(err, errVisitStopped) {
 			yield(nil, err)
 		}
 	}
 }
 
-// retryRead repeats a query for the next part of a stream until it succeeds, or until that is useless.
-func retryRead[T any](ctx context.Context, c *Client, query func() (T, error)) (T, error) {
+// visitPages passes the blocks of StreamBlocks to visit, until that returns an error.
+func (c *Client) visitPages(ctx context.Context, query blockQuery, visit func([]*api.Block) error) (err error) {
+	query.From = max(query.From, 1)
+	if query.Threshold, err = resolveThreshold(query.Threshold); err == nil && query.To != 0 && query.From > query.To {
+		return fmt.Errorf("first height %d is above last height %d", query.From, query.To)
+	}
+	var source atomic.Pointer[node]
+	var last *chain.Commit
+	for reviewedAt := time.Now(); err == nil && (query.To == 0 || query.From <= query.To); {
+		policy, remaining := queryPolicy{preferred: &source, hedgeDelay: blockHedgeDelay}, query
+		if last != nil && min(time.Since(reviewedAt), time.Since(last.Time.ToTime())) > maxStreamLag {
+			reviewedAt, policy.fallback = time.Now(), source.Load()
+			source.Store(c.nodes.selectNode(rand.Uint64(), policy.fallback))
+		}
+		page, readErr := queryStream(ctx, c, policy, func(ctx context.Context, target *node) ([]*api.Block, error) {
+			return c.readPage(ctx, target, remaining)
+		})
+		if readErr != nil {
+			return readErr
+		} else if !c.skipProofs && last != nil && page[0].Commit.Previous != last.ComputeHash() {
+			return fmt.Errorf("%w: the certified blocks at heights %d and %d conflict, so Byzantine weight exceeds the threshold", ErrInvalid, last.Height, query.From)
+		}
+		last, query.From = &page[len(page)-1].Commit, query.From+Height(len(page))
+		err = visit(page)
+	}
+	return err
+}
+
+// selectEntries returns the entries of page that isSelected accepts.
+func selectEntries(page []*api.Block, isSelected func(*api.Entry) bool) (entries []api.HistoryEntry) {
+	for _, block := range page {
+		for index := range block.Entries {
+			if entry := &block.Entries[index]; isSelected(entry) {
+				entries = append(entries, api.HistoryEntry{Entry: *entry, Position: Position{Height: block.Commit.Height, Index: uint32(index)}, Time: block.Commit.Time})
+			}
+		}
+	}
+	return entries
+}
+
+// queryStream repeats the query for the next page of a stream until it succeeds, or until that is useless.
+func queryStream[T any](ctx context.Context, c *Client, policy queryPolicy, call nodeCall[T]) (T, error) {
+	// A node without a new block is called again, so that a slow or silent one cannot hold the stream.
+	pollNode := func(ctx context.Context, target *node) (T, error) {
+		for {
+			if page, err := call(ctx, target); !errors.Is(err, errNoNewBlock) || waitForDuration(ctx, pageRetryDelay) != nil {
+				return page, err
+			}
+		}
+	}
 	for start := time.Now(); ; {
-		page, err := query()
+		queryContext, cancel := context.WithTimeout(ctx, pageTimeout+time.Since(start))
+		page, err := runQuery(queryContext, c.Inspector, policy, pollNode)
+		cancel()
 		isPruned := errors.As(err, new(*PrunedError)) || (errors.Is(err, errPartlyPruned) && time.Since(start) > pageTimeout)
 		// A single node that sends invalid data has no replacement.
 		if err == nil || isPruned || c.lifetime.Err() != nil || (errors.Is(err, ErrInvalid) && len(c.nodes.nodes) == 1) {
@@ -107,35 +143,8 @@ func retryRead[T any](ctx context.Context, c *Client, query func() (T, error)) (
 	}
 }
 
-// queryPage runs one query for a page. A download extends its timeout, and the
-// other nodes are then called repeatedly, so that a slow sender cannot hold the stream.
-func (c *Client) queryPage(ctx context.Context, blocks BlockRange, policy queryPolicy) ([]*api.Block, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(pageTimeout, func() { cancel(fmt.Errorf("no progress for %s", pageTimeout)) })
-	defer timer.Stop()
-	var downloadCount atomic.Int64
-	return runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) ([]*api.Block, error) {
-		for {
-			var isDownloading atomic.Bool
-			page, err := c.readPage(withProgressCallback(ctx, func() {
-				timer.Reset(pageTimeout)
-				if !isDownloading.Swap(true) {
-					downloadCount.Add(1)
-				}
-			}), target, blocks)
-			if isDownloading.Swap(true) {
-				downloadCount.Add(-1)
-				return page, err
-			}
-			if err == nil || errors.Is(err, ErrInvalid) || downloadCount.Load() <= 0 || waitForDuration(ctx, blockHedgeDelay) != nil {
-				return page, err
-			}
-		}
-	})
-}
-
-func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) ([]*api.Block, error) {
+// fetchPage returns at least one unverified block.
+func fetchPage(ctx context.Context, target *node, blocks BlockRange) ([]*api.Block, error) {
 	response, err := callMethod(ctx, target.getService().ReadBlocks, &bulrushv1.ReadBlocksRequest{
 		WaitMs: convert.ToMilliseconds(blockWaitTime), OmitFinalHeight: true,
 		Range: &bulrushv1.BlockRange{
@@ -159,68 +168,59 @@ func (c *Client) readPage(ctx context.Context, target *node, blocks BlockRange) 
 		}
 		if blocks.HeadersOnly {
 			block.Entries = nil
-		} else if blocks.WithTransfers && slices.ContainsFunc(block.Entries, func(entry api.Entry) bool {
-			return entry.Transfer == nil
-		}) {
+		} else if blocks.WithTransfers && slices.ContainsFunc(block.Entries, func(entry api.Entry) bool { return entry.Transfer == nil }) {
 			return nil, fmt.Errorf("%w: the block at height %d lacks the requested transfers", ErrInvalid, block.Commit.Height)
 		}
 	}
-	if knownEpoch := c.getLatestNetwork().Epoch; c.skipProofs && page[len(page)-1].Commit.Epoch > knownEpoch {
+	return page, nil
+}
+
+func (c *Client) readPage(ctx context.Context, target *node, query blockQuery) ([]*api.Block, error) {
+	page, err := fetchPage(ctx, target, query.BlockRange)
+	if knownEpoch := c.getLatestNetwork().Epoch; err == nil && c.skipProofs && page[len(page)-1].Commit.Epoch > knownEpoch {
 		return page, c.fetchTransitions(ctx, target, knownEpoch+1)
-	} else if c.skipProofs {
-		return page, nil
+	} else if err != nil || c.skipProofs {
+		return page, err
 	}
 	// The last blocks before a gap may have no proof, which must not hide the earlier ones.
 	for ; ; page = page[:len(page)/2] {
-		err := c.verifyPage(ctx, target, blocks, page)
-		if _, isPruned := errors.AsType[*PrunedError](err); !isPruned || len(page) == 1 {
+		err := c.verifyPage(ctx, target, query, page)
+		if !errors.As(err, new(*PrunedError)) || len(page) == 1 {
 			return page, err
 		}
 	}
 }
 
 // verifyPage proves the last block with a certificate and each other block with its successor's commit.
-func (c *Client) verifyPage(ctx context.Context, source *node, blocks BlockRange, page []*api.Block) error {
-	proved, err := c.proveCommit(ctx, page[len(page)-1].Commit.Height, blocks.Threshold, source, nil)
+func (c *Client) verifyPage(ctx context.Context, source *node, query blockQuery, page []*api.Block) error {
+	proved, err := c.proveCommit(ctx, page[len(page)-1].Commit.Height, query.Threshold, source, nil)
 	if err != nil {
 		return err
 	}
 	expectedHash := proved.commit.ComputeHash()
 	for _, block := range slices.Backward(page) {
-		if block.Commit.ComputeHash() != expectedHash {
-			return fmt.Errorf("%w: the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
+		reader := codec.NewReader(block.Header)
+		header := chain.ReadBlockHeader(reader, c.getLatestNetwork())
+		if reader.Finish() != nil || block.Commit.ComputeHash() != expectedHash ||
+			header.ID != block.Commit.BlockID || header.Era != block.Era || header.Round != block.Round || header.Proposer != block.Proposer {
+			return fmt.Errorf("%w: the commit or the header of the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
 		}
-		if err := c.verifyHeader(block); err != nil {
-			return err
-		}
-		if !blocks.HeadersOnly {
-			if err := errors.Join(proof.VerifyEntries(c.network.ChainID, block), c.verifySignatures(block.Entries)); err != nil {
-				return err
-			}
+		if !query.HeadersOnly {
+			err = cmp.Or(err, proof.VerifyEntries(c.network.ChainID, block))
 		}
 		block.Threshold, expectedHash = proved.threshold, block.Commit.Previous
 	}
-	return nil
-}
-
-// verifyHeader checks the era, round and proposer of a block whose commit is proved.
-func (c *Client) verifyHeader(block *api.Block) error {
-	reader := codec.NewReader(block.Header)
-	header := chain.ReadBlockHeader(reader, c.getLatestNetwork())
-	if err := reader.Finish(); err != nil {
-		return markMalformed(err)
+	if err != nil {
+		return err
 	}
-	if header.ID != block.Commit.BlockID || header.Era != block.Era || header.Round != block.Round || header.Proposer != block.Proposer {
-		return fmt.Errorf("%w: the header of the block at height %d differs from the certified one", ErrInvalid, block.Commit.Height)
-	}
-	return nil
+	return c.verifySignatures(selectEntries(page, func(entry *api.Entry) bool { return entry.Transfer != nil && query.isSelected(entry) })...)
 }
 
 // verifySignatures checks the signature of each entry that has a transfer. An id does not cover the signature.
-func (c *Client) verifySignatures(entries []api.Entry) error {
+func (c *Client) verifySignatures(entries ...api.HistoryEntry) error {
 	var checks []chain.SignatureCheck
-	for _, entry := range entries {
-		if entry.Transfer != nil {
+	for index := range entries {
+		if entry := &entries[index]; entry.Transfer != nil {
 			checks = append(checks, entry.Transfer.GetSignatureCheck(entry.ID))
 		}
 	}

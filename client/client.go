@@ -31,7 +31,7 @@ type Config struct {
 	Network *Network
 	// TLSConfig applies to https URLs.
 	TLSConfig *tls.Config
-	// SkipProofs accepts a node's responses without verification. Set it only if every node is trusted.
+	// SkipProofs accepts a node's results, blocks and balances without verification. Set it only if every node is trusted.
 	SkipProofs bool
 	// MaxBlockAge is the age of the latest block, by this machine's clock, above which a read gives ErrStale. The default is 1 minute.
 	MaxBlockAge time.Duration
@@ -52,7 +52,7 @@ type Client struct {
 	epochs     *epochTracker
 	verifier   chain.Verifier
 	skipProofs bool
-	commits    *commitCache
+	commits    commitCache
 	chainClock chainClock
 	histories  historyCache
 	submitter  *submitter
@@ -60,21 +60,23 @@ type Client struct {
 
 // New returns a client without contacting any node.
 func New(config Config) (*Client, error) {
-	history, err := importNetwork(config.Network)
-	if err != nil {
-		return nil, fmt.Errorf("client configuration: %w", err)
-	}
 	if config.FanOut < 0 || config.RetryDelay < 0 || config.MaxInFlight < 0 {
 		return nil, fmt.Errorf("client configuration has FanOut %d, RetryDelay %s and MaxInFlight %d, expected no negative value", config.FanOut, config.RetryDelay, config.MaxInFlight)
 	}
-	config.RetryDelay, config.MaxInFlight = cmp.Or(config.RetryDelay, defaultRetryDelay), cmp.Or(config.MaxInFlight, defaultMaxInFlight)
 	inspector, err := NewInspector(config)
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{Inspector: inspector, network: history.GetGenesis(), verifier: history.GetVerifier(), epochs: newEpochTracker(history, config.Network.Anchor),
-		skipProofs: config.SkipProofs, commits: new(commitCache)}
-	client.chainClock.window = client.getExpiryWindow()
+	return newClient(inspector, config)
+}
+
+func newClient(inspector *Inspector, config Config) (*Client, error) {
+	history, err := importNetwork(config.Network)
+	if err != nil {
+		return nil, fmt.Errorf("client configuration: %w", err)
+	}
+	client := &Client{Inspector: inspector, network: history.GetGenesis(), verifier: history.GetVerifier(), skipProofs: config.SkipProofs}
+	client.epochs, client.chainClock.window = newEpochTracker(history, config.Network.Anchor), client.getExpiryWindow()
 	client.submitter = newSubmitter(client, config)
 	return client, nil
 }

@@ -92,26 +92,6 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 	return proved, nil
 }
 
-func requestCommitChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*bulrushv1.CommitChain, error) {
-	request := &bulrushv1.GetCommitChainRequest{Height: uint64(height), ThresholdPercent: uint32(threshold), AcceptSummitProof: acceptsSummit}
-	response, err := callMethod(ctx, target.getService().GetCommitChain, request)
-	return response.GetCommitChain(), err
-}
-
-func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
-	message, err := requestCommitChain(ctx, target, height, threshold, true)
-	if isProofTooDistant(err) {
-		return c.proveDistantCommit(ctx, target, height, threshold)
-	} else if err != nil {
-		return nil, err
-	}
-	proved, err := c.cacheCommitChain(ctx, target, message, threshold, threshold)
-	if err != nil {
-		return nil, err
-	}
-	return proved, checkFirstHeight(&proved.commit, height)
-}
-
 // proveCommitWithRetries is proveCommit for a caller that falls back to a lower height. claimant may be
 // the only node with the proof, and proveCommit calls it at most once and may cancel that call.
 func (c *Client) proveCommitWithRetries(ctx context.Context, height Height, threshold Percent, claimant *node) (*provedCommit, error) {
@@ -136,13 +116,6 @@ func (c *Client) proveCommitWithRetries(ctx context.Context, height Height, thre
 		}
 	}
 	return proved, nil
-}
-
-func checkFirstHeight(first *chain.Commit, expected Height) error {
-	if first.Height != expected {
-		return fmt.Errorf("%w: the commits start at height %d, expected %d", ErrInvalid, first.Height, expected)
-	}
-	return nil
 }
 
 // cacheCommitChain returns the first commit of message. It verifies the chain at threshold, unless that commit is proved at sufficient already.

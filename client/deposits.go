@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
@@ -17,8 +18,17 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-// depositWaitTime is how long a node holds a request that has no deposit yet.
-const depositWaitTime = 2 * time.Second
+const (
+	// depositWaitTime is how long a node holds a request that has no deposit yet.
+	depositWaitTime = 2 * time.Second
+	// The entry counts of up to maxCountedAddresses prove a page. Each costs about as many bytes as
+	// pageDelayPerAddress of a busy network's blocks, so pages are at least that far apart.
+	maxCountedAddresses = 100
+	pageDelayPerAddress = 10 * time.Millisecond
+	// If no archive proves a state within archiveTimeout, a stream filters fallbackBlockCount blocks before it tries again.
+	archiveTimeout     = 5 * time.Second
+	fallbackBlockCount = 1024
+)
 
 // DepositRange selects the applied transfers from other accounts to a set of addresses.
 type DepositRange struct {
@@ -28,6 +38,9 @@ type DepositRange struct {
 	From Position
 	// Threshold is the lowest threshold at which a deposit must be final.
 	Threshold Percent
+	// SkipCompleteness lets any one node select the deposits, which spares a large set the download of every block. It is off because
+	// that node can omit a deposit for good. Set it if every node is trusted. See journal/decisions/deposits-and-statements.md.
+	SkipCompleteness bool
 }
 
 // DepositPage is a part of a stream of deposits.
@@ -38,81 +51,129 @@ type DepositPage struct {
 	Next Position
 }
 
-// StreamDeposits yields each deposit once, in order and proved, without the network's other transfers. It retries as StreamBlocks does.
-// No proof shows that a node's page is complete, so each page merges those of three nodes, or of most that hold the blocks
-// if that is fewer. It is complete if one of them is honest. StreamHistory proves that for one address.
+// StreamDeposits yields each deposit once, in order, with a proof that none is omitted. It retries as StreamBlocks does.
+// For up to 100 addresses and with an archive, it downloads only their entries and states. Otherwise it filters every block.
 func (c *Client) StreamDeposits(ctx context.Context, selected DepositRange) iter.Seq2[DepositPage, error] {
 	return func(yield func(DepositPage, error) bool) {
 		threshold, err := resolveThreshold(selected.Threshold)
 		if count := len(selected.Addresses); count == 0 || count > api.MaxDepositAddresses {
 			err = fmt.Errorf("the range has %d addresses, expected 1 to %d", count, api.MaxDepositAddresses)
 		}
-		reader := &depositReader{Client: c, threshold: threshold, isSelected: map[Address]bool{}}
+		reader := &depositReader{Client: c, threshold: threshold, isSelected: map[Address]bool{}, next: selected.From, yield: yield}
 		for _, address := range selected.Addresses {
-			reader.addresses, reader.isSelected[address] = append(reader.addresses, address.String()), true
+			reader.addresses, reader.isSelected[address] = append(reader.addresses, address), true
 		}
-		for page := (DepositPage{Next: selected.From}); err == nil; {
-			from := page.Next
-			if page, err = retryRead(ctx, c, func() (DepositPage, error) { return reader.confirmPage(ctx, from) }); err == nil && !yield(page, nil) {
-				return
+		for reader.next.Height = max(reader.next.Height, 1); err == nil; {
+			if selected.SkipCompleteness {
+				err = reader.readSelection(ctx)
+			} else if entries, end, historyErr := reader.readHistories(ctx); historyErr == nil {
+				err = reader.yieldPage(entries, Position{Height: end + 1})
+			} else {
+				err = reader.readBlocks(ctx)
 			}
 		}
-		yield(DepositPage{}, err)
+		if !errors.Is(err, errVisitStopped) {
+			yield(DepositPage{}, err)
+		}
 	}
 }
 
 type depositReader struct {
 	*Client
-	addresses  []string
+	addresses  []Address
 	isSelected map[Address]bool
 	threshold  Percent
+	next       Position
+	// isCurrent is set while the last page is that of the histories up to a recent block.
+	isCurrent bool
+	yield     func(DepositPage, error) bool
 }
 
-// confirmPage merges the pages of several nodes, as far as all of them reach.
-func (r *depositReader) confirmPage(ctx context.Context, from Position) (merged DepositPage, _ error) {
-	var prunedCount atomic.Int64
-	countRequired := func() int { return min(confirmationCount, (len(r.nodes.nodes)-int(prunedCount.Load()))/2+1) }
-	// With a fixed order, one node could hold the stream back with short pages.
-	policy := queryPolicy{preferred: new(atomic.Pointer[node]), count: countRequired(), hedgeDelay: depositWaitTime + blockHedgeDelay, stragglerTimeout: pageTimeout}
-	isSufficient := func(pages []DepositPage) bool { return len(pages) >= countRequired() }
-	pages, err := collectResponses(ctx, r.Inspector, policy, isSufficient, func(ctx context.Context, target *node) (DepositPage, error) {
-		page, err := r.readPage(ctx, target, from)
-		if errors.As(convert.DecodeError(err), new(*PrunedError)) && !errors.Is(err, errNoCertificate) {
-			prunedCount.Add(1)
-		}
-		return page, err
+// yieldPage yields the deposits among entries, which include all from r.next up to next.
+func (r *depositReader) yieldPage(entries []api.HistoryEntry, next Position) error {
+	entries = slices.DeleteFunc(entries, func(entry api.HistoryEntry) bool {
+		return !proof.IsDeposit(&entry.Entry, r.isSelected) || entry.IsBefore(r.next) || !entry.IsBefore(next)
 	})
-	if err != nil || !isSufficient(pages) {
-		return merged, cmp.Or(err, fmt.Errorf("%d nodes have served the deposits from height %d, expected %d", len(pages), from.Height, countRequired()))
+	slices.SortFunc(entries, func(a, b api.HistoryEntry) int { return a.Compare(b.Position) })
+	// A transfer between two of the addresses is in both histories.
+	entries = slices.CompactFunc(entries, func(a, b api.HistoryEntry) bool { return a.Position == b.Position })
+	if r.next = next; !r.yield(DepositPage{exportHistoryEntries(r.getLatestNetwork(), entries), next}, nil) {
+		return errVisitStopped
 	}
-	merged.Next = slices.MinFunc(pages, func(a, b DepositPage) int { return a.Next.Compare(b.Next) }).Next
-	for _, page := range pages {
-		merged.Deposits = append(merged.Deposits, slices.DeleteFunc(page.Deposits, func(entry HistoryEntry) bool { return entry.IsBefore(from) || !entry.IsBefore(merged.Next) })...)
-	}
-	slices.SortFunc(merged.Deposits, func(a, b HistoryEntry) int { return a.Compare(b.Position) })
-	merged.Deposits = slices.CompactFunc(merged.Deposits, func(a, b HistoryEntry) bool { return a.Position == b.Position })
-	return merged, nil
+	return nil
 }
 
-func (r *depositReader) readPage(ctx context.Context, target *node, from Position) (page DepositPage, _ error) {
-	callContext, cancel := context.WithTimeout(ctx, pageTimeout)
+// readHistories returns the entries of all addresses up to the next state that an archive can prove, and its height.
+func (r *depositReader) readHistories(ctx context.Context) ([]api.HistoryEntry, Height, error) {
+	if len(r.addresses) > maxCountedAddresses {
+		return nil, 0, ErrUnsupported
+	}
+	if r.isCurrent && waitForDuration(ctx, time.Duration(len(r.addresses))*pageDelayPerAddress) == nil {
+		waitContext, cancel := context.WithTimeout(ctx, 2*depositWaitTime)
+		_, _ = r.requestSelection(waitContext, r.nodes.selectQueryNode(true, nil), false) // It only waits for a deposit, so it needs no check.
+		cancel()
+	}
+	stateContext, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	response, err := callMethod(callContext, target.getService().ReadDeposits, &bulrushv1.ReadDepositsRequest{
-		Addresses: r.addresses, From: convert.EncodePosition(&from), ThresholdPercent: uint32(r.threshold),
-		WaitMs: convert.ToMilliseconds(depositWaitTime), WithPath: !r.skipProofs,
-	})
-	if err = cmp.Or(err, r.followFees(callContext, target, response.GetEntries())); err != nil {
-		return page, err
+	_, end, err := r.findEnclosingStates(stateContext, r.addresses[0], r.next.Height, false)
+	if err == nil {
+		_, err = r.proveCommit(stateContext, end.Height, r.threshold, nil, nil)
 	}
-	if page.Next = convert.DecodePosition(response.GetNext()); !from.IsBefore(page.Next) {
-		return page, errNoNewBlock
+	if r.isCurrent = err == nil && time.Since(end.Time.ToTime()) < archiveTimeout; err != nil || end.IsActivation {
+		return nil, 0, cmp.Or(err, ErrUnsupported) // The blocks before the activation have no counts.
 	}
-	entries, err := convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry)
-	if err = markMalformed(err); err == nil && !r.skipProofs {
-		err = r.verifyEntries(ctx, target, r.threshold, entries, func(commit *chain.Commit, entry *api.HistoryEntry) error {
-			return proof.VerifyDeposit(r.network.ChainID, commit, r.isSelected, entry)
+	histories := make([][]api.HistoryEntry, len(r.addresses))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxOpenProofGroupCount)
+	for index, address := range r.addresses {
+		reads.Go(func() error {
+			_, err := r.visitHistory(ctx, HistoryRange{Address: address, From: r.next.Height, To: end.Height}, func(entry *api.HistoryEntry) bool {
+				histories[index] = append(histories[index], *entry)
+				return true
+			})
+			return err
 		})
 	}
-	page.Deposits = exportHistoryEntries(r.getLatestNetwork(), entries)
-	return page, err
+	err = reads.Wait()
+	return slices.Concat(histories...), end.Height, err
+}
+
+func (r *depositReader) readBlocks(ctx context.Context) error {
+	isDeposit := func(entry *api.Entry) bool { return proof.IsDeposit(entry, r.isSelected) }
+	query := blockQuery{BlockRange{From: r.next.Height, To: r.next.Height + fallbackBlockCount, Threshold: r.threshold, WithTransfers: true}, isDeposit}
+	return r.visitPages(ctx, query, func(page []*api.Block) error {
+		return r.yieldPage(selectEntries(page, isDeposit), Position{Height: page[len(page)-1].Commit.Height + 1})
+	})
+}
+
+func (r *depositReader) requestSelection(ctx context.Context, target *node, withPath bool) (*bulrushv1.ReadDepositsResponse, error) {
+	return callMethod(ctx, target.getService().ReadDeposits, &bulrushv1.ReadDepositsRequest{
+		Addresses: convert.EncodeList(r.addresses, func(address *Address) string { return address.String() }), From: convert.EncodePosition(&r.next),
+		ThresholdPercent: uint32(r.threshold), WaitMs: convert.ToMilliseconds(depositWaitTime), WithPath: withPath,
+	})
+}
+
+// readSelection yields the next page of one node.
+func (r *depositReader) readSelection(ctx context.Context) error {
+	type page struct {
+		entries []api.HistoryEntry
+		next    Position
+	}
+	policy := queryPolicy{preferred: &r.readNode, hedgeDelay: depositWaitTime + blockHedgeDelay}
+	from := *r // A canceled call may still read it.
+	received, err := queryStream(ctx, r.Client, policy, func(ctx context.Context, target *node) (page, error) {
+		response, err := from.requestSelection(ctx, target, true)
+		next := convert.DecodePosition(response.GetNext())
+		if err != nil || !from.next.IsBefore(next) {
+			return page{}, cmp.Or(err, errNoNewBlock)
+		}
+		entries, err := convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry)
+		return page{entries, next}, cmp.Or(markMalformed(err), r.verifyEntries(ctx, target, r.threshold, entries, func(commit *chain.Commit, entry *api.HistoryEntry) error {
+			return proof.VerifyDeposit(r.network.ChainID, commit, r.isSelected, entry)
+		}))
+	})
+	if err != nil {
+		return err
+	}
+	return r.yieldPage(received.entries, received.next)
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -11,7 +10,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
-	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -24,21 +22,20 @@ const (
 	maxProbeCount = 4096
 )
 
-// isProofTooDistant interprets an error of GetCommitChain, which waits if no proof exists yet.
-func isProofTooDistant(err error) bool { return connect.CodeOf(err) == connect.CodeNotFound }
-
-// findLaterChain returns a verified commit chain that starts above height, and its threshold.
-func (c *Client) findLaterChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, Percent, error) {
+// requestCommitChain returns the first commit chain that target has from height on, and the height at which that must start.
+func requestCommitChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*bulrushv1.CommitChain, Height, error) {
 	// The proof is more than one step above the previous probe, so no probe passes it.
-	for probeCount := Height(1); probeCount <= maxProbeCount; probeCount++ {
-		probed := height + probeCount*api.MaxCommitChainLength
-		if message, err := requestCommitChain(ctx, target, probed, threshold, acceptsSummit); err == nil {
-			return c.verifyUncachedChain(ctx, target, message, probed, threshold)
-		} else if !isProofTooDistant(err) {
-			return nil, 0, describeLinkError(probed, err)
+	for probed := height; ; probed += api.MaxCommitChainLength {
+		request := &bulrushv1.GetCommitChainRequest{Height: uint64(probed), ThresholdPercent: uint32(threshold), AcceptSummitProof: acceptsSummit}
+		response, err := callMethod(ctx, target.getService().GetCommitChain, request)
+		// The method waits if no proof exists yet, so this code means that it is too distant.
+		if connect.CodeOf(err) == connect.CodeNotFound && probed-height < maxProbeCount*api.MaxCommitChainLength {
+			continue
+		} else if err != nil && probed != height {
+			err = describeLinkError(probed, err)
 		}
+		return response.GetCommitChain(), probed, err
 	}
-	return nil, 0, fmt.Errorf("no proof of %d%% above height %d in %d requests", threshold, height, maxProbeCount)
 }
 
 // describeLinkError hides the type of err, which says nothing about the height that the caller needs.
@@ -47,61 +44,58 @@ func describeLinkError(height Height, err error) error {
 }
 
 // fetchAncestors returns the commits from height first up to, but without, successor. It checks their hashes.
-func fetchAncestors(ctx context.Context, target *node, first Height, successor *chain.Commit) ([]chain.Commit, error) {
-	var commits []chain.Commit
+func fetchAncestors(ctx context.Context, target *node, first Height, successor *chain.Commit) (commits []chain.Commit, _ error) {
 	for next := first; next < successor.Height; next = first + Height(len(commits)) {
-		response, err := callMethod(ctx, target.getService().ReadBlocks, &bulrushv1.ReadBlocksRequest{
-			Range:           &bulrushv1.BlockRange{FromHeight: uint64(next), ToHeight: uint64(successor.Height - 1), ThresholdPercent: 1, HeadersOnly: true},
-			OmitFinalHeight: true, WaitMs: convert.ToMilliseconds(blockWaitTime),
-		})
-		if err == nil && len(response.GetBlocks()) == 0 {
-			err = errors.New("the page is empty")
-		}
+		page, err := fetchPage(ctx, target, BlockRange{From: next, To: successor.Height - 1, Threshold: 1, HeadersOnly: true})
 		if err != nil {
 			return nil, describeLinkError(next, err)
 		}
-		for _, block := range response.GetBlocks() {
-			commit, err := proof.DecodeCommit(block.GetCommit())
-			if err != nil {
-				return nil, markMalformed(err)
-			}
-			commits = append(commits, commit)
+		for _, block := range page {
+			commits = append(commits, block.Commit)
 		}
 	}
-	return commits, cmp.Or(checkFirstHeight(&commits[0], first), proof.VerifyLinks(commits, successor))
+	return commits, proof.VerifyLinks(commits, successor)
 }
 
-// proveDistantCommit returns the commit at height, whose nearest proof is too distant for one commit chain.
-func (c *Client) proveDistantCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
-	anchor := c.commits.findCommit((height/anchorInterval+1)*anchorInterval, threshold)
-	if anchor == nil {
-		commitChain, reached, err := c.findLaterChain(ctx, target, height, threshold, true)
+// fetchCommit returns the proved commit at height from one node, however distant its proof is.
+func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
+	var proved *provedCommit
+	if threshold > chain.NetworkThreshold {
+		proved = c.commits.findCommit((height/anchorInterval+1)*anchorInterval, threshold)
+	}
+	if proved == nil {
+		message, first, err := requestCommitChain(ctx, target, height, threshold, true)
+		if err == nil {
+			proved, err = c.cacheCommitChain(ctx, target, message, threshold, threshold)
+		}
+		if err != nil {
+			return nil, err
+		} else if proved.commit.Height != first {
+			return nil, fmt.Errorf("%w: the commit chain starts at height %d, expected %d", ErrInvalid, proved.commit.Height, first)
+		}
+	}
+	for proved.commit.Height > height {
+		commits, err := fetchAncestors(ctx, target, max(height, (proved.commit.Height-1)/anchorInterval*anchorInterval), &proved.commit)
 		if err != nil {
 			return nil, err
 		}
-		anchor = &provedCommit{commit: *proof.GetFirstCommit(commitChain), threshold: reached}
+		proved = c.commits.addCommits(commits, proved.threshold)
 	}
-	for anchor.commit.Height > height {
-		commits, err := fetchAncestors(ctx, target, max(height, (anchor.commit.Height-1)/anchorInterval*anchorInterval), &anchor.commit)
-		if err != nil {
-			return nil, err
-		}
-		anchor = c.commits.addCommits(commits, anchor.threshold)
-	}
-	return anchor, nil
+	return proved, nil
 }
 
-// fetchCommitChain returns a verified chain from height to a certificate or, with acceptsSummit, a summit proof, however distant that is.
+// fetchCommitChain returns a verified chain for a proof file, from height to a certificate or, with acceptsSummit, a summit proof.
 func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, error) {
-	if message, err := requestCommitChain(ctx, target, height, threshold, acceptsSummit); err == nil {
-		commitChain, _, err := c.verifyUncachedChain(ctx, target, message, height, threshold)
-		return commitChain, err
-	} else if !isProofTooDistant(err) {
-		return nil, err
-	}
-	commitChain, _, err := c.findLaterChain(ctx, target, height, threshold, acceptsSummit)
+	message, first, err := requestCommitChain(ctx, target, height, threshold, acceptsSummit)
 	if err != nil {
 		return nil, err
+	}
+	commitChain, err := c.decodeCommitChain(ctx, target, message, threshold)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = proof.VerifyCommitChain(c.epochs.history, commitChain, threshold); err != nil || proof.GetFirstCommit(commitChain).Height != first {
+		return nil, cmp.Or(err, fmt.Errorf("%w: the commit chain does not start at height %d", ErrInvalid, first))
 	}
 	if length := commitChain.GetSignedCommit().Height - height; length > proof.MaxFileCommits {
 		return nil, fmt.Errorf("the proof of height %d at %d%% has %d commits, and a proof file holds at most %d; "+

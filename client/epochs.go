@@ -212,17 +212,6 @@ func (c *Client) fetchEpoch(ctx context.Context, source *node, epoch Epoch, thre
 	return markMalformed(err)
 }
 
-// followFees is followEpochs for entries without proofs. It fetches transitions only if the known epochs give another fee.
-func (c *Client) followFees(ctx context.Context, source *node, entries []*bulrushv1.PositionedEntry) error {
-	network := c.getLatestNetwork()
-	if c.skipProofs && slices.ContainsFunc(entries, func(entry *bulrushv1.PositionedEntry) bool {
-		return entry.GetBlockTimeMs() != 0 && entry.GetEntry() != nil && entry.GetFee() != network.FindByHeight(Height(entry.GetHeight())).Parameters.TransferFee
-	}) {
-		return c.fetchTransitions(ctx, source, network.Epoch+1)
-	}
-	return nil
-}
-
 // fetchTransitions adds the transitions of source from firstEpoch on. It keeps none that do not lead to the anchor.
 func (c *Client) fetchTransitions(ctx context.Context, source *node, firstEpoch Epoch) error {
 	history, anchor := c.epochs.history, c.epochs.history.GetAnchor()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -25,55 +24,43 @@ type expiryClaimKey struct {
 	expiresAt uint64
 }
 
-// expiryGroup holds attempts whose node has reported an expiry. It grows until its query starts.
-type expiryGroup struct {
-	attempts []*attempt
-}
-
 // handleExpiryClaim has the attempt's node prove that the transfer has expired. That permits signing
 // again, so the threshold is at least DefaultThreshold.
 func (s *submitter) handleExpiryClaim(claiming *attempt) {
-	current := claiming.submission
 	if s.client.skipProofs {
 		s.finishAttempt(claiming, buildResult(StatusExpired, "", claiming.target))
 		return
 	}
-	key := expiryClaimKey{claiming.target, max(current.threshold, DefaultThreshold), current.transfer.ExpiresAt}
-	group := s.expiryGroups[key]
-	if group == nil || len(group.attempts) == api.MaxExpiryQueryCount {
-		group = new(expiryGroup)
-		s.expiryGroups[key] = group
-		go s.resolveExpiryGroup(key, group)
+	key := expiryClaimKey{claiming.target, max(claiming.submission.threshold, DefaultThreshold), claiming.submission.transfer.ExpiresAt}
+	if s.expiryClaims[key] = append(s.expiryClaims[key], claiming); len(s.expiryClaims[key])%api.MaxExpiryQueryCount == 1 {
+		go s.resolveExpiryClaims(key)
 	}
-	group.attempts = append(group.attempts, claiming)
 }
 
-func (s *submitter) resolveExpiryGroup(key expiryClaimKey, group *expiryGroup) {
+// resolveExpiryClaims queries the first claims of key, once its node has space for a call.
+func (s *submitter) resolveExpiryClaims(key expiryClaimKey) {
 	key.claimant.expiryCalls <- struct{}{}
 	defer func() { <-key.claimant.expiryCalls }()
 	s.mutex.Lock()
-	if s.expiryGroups[key] == group {
-		delete(s.expiryGroups, key)
+	attempts := s.expiryClaims[key][:min(len(s.expiryClaims[key]), api.MaxExpiryQueryCount)]
+	if s.expiryClaims[key] = s.expiryClaims[key][len(attempts):]; len(s.expiryClaims[key]) == 0 {
+		delete(s.expiryClaims, key)
 	}
-	attempts := slices.DeleteFunc(group.attempts, func(claiming *attempt) bool { return claiming.isClosed })
 	s.mutex.Unlock()
-	if len(attempts) == 0 {
-		return
-	}
-	transfers := make([]*Transfer, len(attempts))
-	for index, claiming := range attempts {
-		transfers[index] = &claiming.submission.transfer
-	}
 	ctx, cancel := context.WithTimeout(s.client.lifetime, DefaultTimeout)
 	defer cancel()
-	results, err := s.client.proveExpiries(ctx, key.claimant, transfers, key.threshold)
-
+	transfers := convert.EncodeList(attempts, func(claiming **attempt) *Transfer { return &(*claiming).submission.transfer })
+	absences, err := s.client.fetchAbsences(ctx, key.claimant, transfers, key.threshold)
+	results := make([]Result, 0, len(attempts))
+	for index := 0; index < len(attempts) && err == nil; index++ {
+		var result Result
+		if result, err = s.client.verifyAbsence(ctx, key, transfers[index], absences[index]); err == nil {
+			results = append(results, result)
+		}
+	}
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
-	var failed failure
-	if err != nil {
-		failed = s.recordUnprovedExpiry(key.claimant, convert.DecodeError(err))
-	}
+	failed := s.recordExpiryError(key.claimant, convert.DecodeError(err))
 	for index, claiming := range attempts {
 		switch {
 		case claiming.isClosed:
@@ -85,16 +72,16 @@ func (s *submitter) resolveExpiryGroup(key expiryClaimKey, group *expiryGroup) {
 	}
 }
 
-// recordUnprovedExpiry updates the record of a node that has reported an expiry and then caused err.
-func (s *submitter) recordUnprovedExpiry(claimant *node, err error) failure {
+// recordExpiryError updates the record of a node that has reported an expiry and then caused err, unless that is nil.
+func (s *submitter) recordExpiryError(claimant *node, err error) failure {
 	failed := failure{status: StatusUnknown, reason: ReasonUnreachable, err: fmt.Errorf("prove the reported expiry: %w", err)}
-	switch _, isPruned := errors.AsType[*PrunedError](err); {
-	case isPruned:
+	switch {
+	case errors.As(err, new(*PrunedError)):
 		failed.reason = ReasonPruned
 	case errors.Is(err, errOrdered), errors.Is(err, ErrInvalid) && !errors.Is(err, errNoCertificate):
 		s.client.nodes.recordInvalidResponse(claimant)
 		failed.reason = ReasonInvalidProof
-	default:
+	case err != nil:
 		claimant.recordFault(unreachableAvoidance)
 	}
 	return failed
@@ -117,31 +104,18 @@ func (c *Client) fetchAbsences(ctx context.Context, target *node, transfers []*T
 	return proofs, markMalformed(err)
 }
 
-// proveExpiries returns the results of a prefix of transfers, and an error unless that is all of them.
-func (c *Client) proveExpiries(ctx context.Context, target *node, transfers []*Transfer, threshold Percent) (results []Result, _ error) {
-	proofs, err := c.fetchAbsences(ctx, target, transfers, threshold)
+func (c *Client) verifyAbsence(ctx context.Context, key expiryClaimKey, expired *Transfer, received api.ExpiryProof) (Result, error) {
+	if !c.hasValidSignature(expired, expired.ComputeID(c.network.ChainID)) {
+		// The transfer may be paid on another chain, so the caller must not sign it again.
+		return buildResult(StatusRefused, ReasonInvalidSignature, key.claimant), nil
+	} else if received.Absence == nil {
+		return Result{}, errOrdered
+	}
+	proved, err := c.proveCommit(ctx, received.Height, key.threshold, key.claimant, nil)
 	if err != nil {
-		return nil, err
+		return Result{}, err
 	}
-	for index, received := range proofs {
-		if signed := transfers[index]; !c.hasValidSignature(signed, signed.ComputeID(c.network.ChainID)) {
-			// The transfer may be paid on another chain, so the caller must not sign it again.
-			results = append(results, buildResult(StatusRefused, ReasonInvalidSignature, target))
-			continue
-		}
-		if received.Absence == nil {
-			return results, errOrdered
-		}
-		proved, err := c.proveCommit(ctx, received.Height, threshold, target, nil)
-		if err == nil {
-			err = proof.VerifyExpiry(c.network.ChainID, &proved.commit, (*transfer.Transfer)(transfers[index]), received.Absence)
-		}
-		if err != nil {
-			return results, err
-		}
-		result := buildResult(StatusExpired, "", target)
-		result.Height, result.Time, result.Threshold = received.Height, exportTime(proved.commit.Time), proved.threshold
-		results = append(results, result)
-	}
-	return results, nil
+	result := buildResult(StatusExpired, "", key.claimant)
+	result.Height, result.Time, result.Threshold = received.Height, exportTime(proved.commit.Time), proved.threshold
+	return result, proof.VerifyExpiry(c.network.ChainID, &proved.commit, (*transfer.Transfer)(expired), received.Absence)
 }

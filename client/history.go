@@ -13,15 +13,16 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 // defaultMaxSegmentLength is the number of entries above which a range is split at a state that an archive can prove.
 const defaultMaxSegmentLength = 1 << 16
 
-// errVisitStopped ends a historyReader whose consumer needs no further entry.
-var errVisitStopped = errors.New("the consumer of the history has stopped")
+// errVisitStopped ends a stream whose consumer needs no further element.
+var errVisitStopped = errors.New("the consumer of the stream has stopped")
+
+var errActivated = errors.New("the next block has rules version 2")
 
 // HistoryRange selects a part of an account's history.
 type HistoryRange struct {
@@ -45,7 +46,7 @@ type HistoryRange struct {
 // Blocks from before the activation of rules version 2 have no entry counts, so each is downloaded.
 func (c *Client) StreamHistory(ctx context.Context, selected HistoryRange) iter.Seq2[HistoryEntry, error] {
 	return func(yield func(HistoryEntry, error) bool) {
-		_, err := c.visitHistory(ctx, selected, func(entry HistoryEntry) bool { return yield(entry, nil) })
+		_, err := c.visitHistory(ctx, selected, func(entry *api.HistoryEntry) bool { return yield(exportHistoryEntry(c.getLatestNetwork(), entry), nil) })
 		if err != nil && !errors.Is(err, errVisitStopped) {
 			yield(HistoryEntry{}, err)
 		}
@@ -59,11 +60,11 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)
 	}
 	selected := HistoryRange{Address: request.Address, From: request.From.Height, To: request.ToHeight}
-	page.FinalHeight, err = c.visitHistory(ctx, selected, func(entry HistoryEntry) bool {
+	page.FinalHeight, err = c.visitHistory(ctx, selected, func(entry *api.HistoryEntry) bool {
 		if len(page.Entries) == cmp.Or(request.Limit, api.DefaultHistoryLimit) {
-			page.Next = &entry.Position
+			page.Next = new(entry.Position)
 		} else if !entry.IsBefore(request.From) {
-			page.Entries = append(page.Entries, entry)
+			page.Entries = append(page.Entries, exportHistoryEntry(c.getLatestNetwork(), entry))
 		}
 		return page.Next == nil
 	})
@@ -85,7 +86,7 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 type historyReader struct {
 	HistoryRange
 	client *Client
-	visit  func(HistoryEntry) bool
+	visit  func(*api.HistoryEntry) bool
 	// progressTimer cancels the reader's context after Timeout without progress.
 	progressTimer *time.Timer
 	// deferred holds the entries below From that NewestFirst visits last.
@@ -93,7 +94,7 @@ type historyReader struct {
 }
 
 // visitHistory calls visit for each entry of selected, until it returns false, and returns the range's last height.
-func (c *Client) visitHistory(ctx context.Context, selected HistoryRange, visit func(HistoryEntry) bool) (Height, error) {
+func (c *Client) visitHistory(ctx context.Context, selected HistoryRange, visit func(*api.HistoryEntry) bool) (Height, error) {
 	selected.From, selected.Timeout = max(selected.From, 1), cmp.Or(selected.Timeout, DefaultTimeout)
 	timeoutErr := fmt.Errorf("no progress for %s: %w", selected.Timeout, context.DeadlineExceeded)
 	var end *accountproof.Account
@@ -123,28 +124,20 @@ func (c *Client) visitHistory(ctx context.Context, selected HistoryRange, visit 
 // visitRange visits the whole range. end is the state at To, or nil if that height may not be final yet.
 func (r *historyReader) visitRange(ctx context.Context, end *accountproof.Account) error {
 	if end == nil {
-		for _, err := range r.client.StreamBlocks(ctx, BlockRange{From: r.To, To: r.To, HeadersOnly: true}) {
-			if err != nil {
-				return fmt.Errorf("wait until block %d is final: %w", r.To, err)
-			}
+		if err := r.client.visitPages(ctx, blockQuery{BlockRange: BlockRange{From: r.To, To: r.To, HeadersOnly: true}}, func([]*api.Block) error { return nil }); err != nil {
+			return fmt.Errorf("wait until block %d is final: %w", r.To, err)
 		}
 	}
 	start, err := r.advanceToCountedState(ctx)
-	switch {
-	case err != nil:
-		return err
-	case r.From > r.To:
-		return r.visitEntries(r.deferred)
-	case r.client.skipProofs:
-		end = &accountproof.Account{Height: r.To}
-	case end == nil:
-		_, later, err := r.client.findEnclosingStates(ctx, r.Address, r.To)
-		if err != nil {
-			return err
-		}
+	if err == nil && r.From <= r.To && end == nil {
+		var later provedState
+		_, later, err = r.client.findEnclosingStates(ctx, r.Address, r.To, false)
 		end = &later.Account
 	}
-	if err := r.visitSegments(ctx, &start, end); err != nil {
+	if err == nil && r.From <= r.To {
+		err = r.visitSegments(ctx, &start, end)
+	}
+	if err != nil {
 		return err
 	}
 	return r.visitEntries(r.deferred)
@@ -155,42 +148,33 @@ func (r *historyReader) advanceToCountedState(ctx context.Context) (accountproof
 	if cached := r.client.histories.findSegment(r.Address, r.From); cached != nil {
 		return cached.end, r.visitPrefix(cached.entries, cached.end.Height)
 	}
-	if r.client.skipProofs {
-		return accountproof.Account{Height: r.From - 1}, nil
+	firstHeight := r.From
+	if err := r.visitUncountedBlocks(ctx); err != nil || r.From > firstHeight || r.From == 1 {
+		return accountproof.Account{Height: r.From - 1}, err
 	}
-	if firstHeight := r.From; r.client.network.Parameters.Rules < chain.RulesVersion2 {
-		if err := r.visitUncountedBlocks(ctx); err != nil || r.From > firstHeight {
-			return accountproof.Account{Height: r.From - 1}, err
-		}
-	}
-	if r.From == 1 {
-		return accountproof.Account{}, nil
-	}
-	earlier, _, err := r.client.findEnclosingStates(ctx, r.Address, r.From-1)
+	earlier, _, err := r.client.findEnclosingStates(ctx, r.Address, r.From-1, false)
 	return earlier.Account, err
 }
 
 // visitUncountedBlocks visits the blocks from before the activation of rules version 2.
 func (r *historyReader) visitUncountedBlocks(ctx context.Context) error {
+	if r.client.network.Parameters.Rules >= chain.RulesVersion2 {
+		return nil
+	}
 	if first, err := r.client.fetchProvedCommit(ctx, r.From); err != nil || first.IsExtended {
 		return err
 	}
-	for block, err := range r.client.StreamBlocks(ctx, BlockRange{From: r.From, To: r.To, WithTransfers: true}) {
-		if err != nil || block.Commit.IsExtended {
-			return err
+	isInHistory := func(entry *api.Entry) bool { return proof.IsInHistory(entry, r.Address) }
+	err := r.client.visitPages(ctx, blockQuery{BlockRange{From: r.From, To: r.To, WithTransfers: true}, isInHistory}, func(page []*api.Block) error {
+		if page = slices.DeleteFunc(page, func(block *api.Block) bool { return block.Commit.IsExtended }); len(page) == 0 {
+			return errActivated
 		}
-		var entries []api.HistoryEntry
-		for index, exported := range block.Entries {
-			entry := api.Entry{ID: exported.ID, Outcome: transfer.Outcome(exported.Outcome), Transfer: (*transfer.Transfer)(exported.Transfer)}
-			if proof.IsInHistory(&entry, r.Address) {
-				entries = append(entries, api.HistoryEntry{Entry: entry, Position: api.Position{Height: block.Commit.Height, Index: uint32(index)}})
-			}
-		}
-		if err := r.visitPrefix(entries, block.Commit.Height); err != nil {
-			return err
-		}
+		return r.visitPrefix(selectEntries(page, isInHistory), page[len(page)-1].Commit.Height)
+	})
+	if errors.Is(err, errActivated) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // visitSegments visits the part of the range that is between two states.
@@ -199,7 +183,7 @@ func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accou
 		return nil
 	}
 	if later.EntryCount > earlier.EntryCount+cmp.Or(r.client.histories.maxSegmentLength, defaultMaxSegmentLength) {
-		below, above, err := r.client.findEnclosingStates(ctx, r.Address, earlier.Height+(later.Height-earlier.Height+1)/2)
+		below, above, err := r.client.findEnclosingStates(ctx, r.Address, earlier.Height+(later.Height-earlier.Height+1)/2, false)
 		if err != nil {
 			return err
 		}
@@ -247,7 +231,7 @@ func (r *historyReader) visitEntries(entries []api.HistoryEntry) error {
 		if r.NewestFirst {
 			index = len(entries) - 1 - index
 		}
-		if !r.visit(exportHistoryEntry(r.client.getLatestNetwork(), &entries[index])) {
+		if !r.visit(&entries[index]) {
 			return errVisitStopped
 		}
 	}

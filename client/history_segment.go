@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,11 +48,11 @@ type segmentReader struct {
 
 	mutex sync.Mutex
 	// partialEntries holds the verified entries of the archives that have gaps.
-	partialEntries map[api.Position]api.HistoryEntry
+	partialEntries []api.HistoryEntry
 }
 
 func (r *segmentReader) readEntries(ctx context.Context) ([]api.HistoryEntry, error) {
-	if !r.client.skipProofs && r.earlier.EntryCount == r.later.EntryCount {
+	if r.earlier.EntryCount == r.later.EntryCount {
 		return nil, nil
 	}
 	return queryArchives(ctx, r.client, r.readFromNode)
@@ -73,17 +72,14 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 		}
 		var page []api.HistoryEntry
 		start := *from
-		page, from, err = r.fetchPage(ctx, target, start)
+		page, from, err = r.fetchEntries(ctx, target, start)
 		// The count shows whether a gap of the archive hides an entry.
-		if pruned, isPruned := errors.AsType[*PrunedError](convert.DecodeError(err)); isPruned && !r.client.skipProofs && start.Height < pruned.EarliestHeight {
+		if pruned, isPruned := errors.AsType[*PrunedError](convert.DecodeError(err)); isPruned && start.Height < pruned.EarliestHeight {
 			if gapErr, err = err, nil; pruned.EarliestHeight <= r.later.Height {
 				from = &api.Position{Height: pruned.EarliestHeight}
 			}
 		}
-		if pages = append(pages, page); r.client.skipProofs {
-			r.onProgress()
-			continue
-		}
+		pages = append(pages, page)
 		checks.Go(func() error { return r.verifyPage(ctx, target, page) })
 		if entryCount += uint64(len(page)); entryCount >= expectedCount {
 			break
@@ -93,9 +89,6 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 		return nil, err
 	}
 	entries := slices.Concat(pages...)
-	if r.client.skipProofs {
-		return entries, nil
-	}
 	if entryCount < expectedCount && gapErr != nil {
 		if entries = r.mergePartialEntries(entries); uint64(len(entries)) < expectedCount {
 			return nil, gapErr
@@ -108,24 +101,19 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 func (r *segmentReader) mergePartialEntries(entries []api.HistoryEntry) []api.HistoryEntry {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.partialEntries == nil {
-		r.partialEntries = map[api.Position]api.HistoryEntry{}
-	}
-	for _, entry := range entries {
-		r.partialEntries[entry.Position] = entry
-	}
-	return slices.SortedFunc(maps.Values(r.partialEntries), func(a, b api.HistoryEntry) int {
-		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Index, b.Index))
-	})
+	r.partialEntries = slices.Concat(r.partialEntries, entries)
+	slices.SortFunc(r.partialEntries, func(a, b api.HistoryEntry) int { return a.Compare(b.Position) })
+	r.partialEntries = slices.CompactFunc(r.partialEntries, func(a, b api.HistoryEntry) bool { return a.Position == b.Position })
+	return r.partialEntries
 }
 
-// fetchPage returns the entries that a count includes, or all if proofs are skipped, and the start of the next page.
-func (r *segmentReader) fetchPage(ctx context.Context, target *node, from api.Position) (entries []api.HistoryEntry, next *api.Position, _ error) {
+// fetchEntries returns the entries that a count includes, and the start of the next page.
+func (r *segmentReader) fetchEntries(ctx context.Context, target *node, from api.Position) (entries []api.HistoryEntry, next *api.Position, _ error) {
 	response, err := callMethod(ctx, target.getService().ListAccountTransfers, &bulrushv1.ListAccountTransfersRequest{
 		Address: r.address.String(), From: convert.EncodePosition(&from), ToHeight: uint64(r.later.Height),
-		Limit: api.MaxHistoryLimit, WithPath: !r.client.skipProofs, ThresholdPercent: uint32(DefaultThreshold),
+		Limit: api.MaxHistoryLimit, WithPath: true, ThresholdPercent: uint32(DefaultThreshold),
 	})
-	if err = cmp.Or(err, r.client.followFees(ctx, target, response.GetEntries())); err != nil {
+	if err != nil {
 		return nil, nil, err
 	}
 	if entries, err = convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry); err != nil {
@@ -138,9 +126,7 @@ func (r *segmentReader) fetchPage(ctx context.Context, target *node, from api.Po
 	if slices.ContainsFunc(entries, isOutside) || (next != nil && (isOutside(api.HistoryEntry{Position: *next}) || *next == from || (len(entries) == 0 && next.Height == from.Height))) {
 		return nil, nil, fmt.Errorf("%w: the history page from height %d, index %d leaves its range or does not advance", ErrInvalid, from.Height, from.Index)
 	}
-	return slices.DeleteFunc(entries, func(entry api.HistoryEntry) bool {
-		return !r.client.skipProofs && entry.Transfer != nil && entry.Transfer.HasNonce()
-	}), next, nil
+	return slices.DeleteFunc(entries, func(entry api.HistoryEntry) bool { return entry.Transfer != nil && entry.Transfer.HasNonce() }), next, nil
 }
 
 func (r *segmentReader) verifyPage(ctx context.Context, source *node, page []api.HistoryEntry) error {
@@ -159,13 +145,13 @@ func (r *segmentReader) verifyPage(ctx context.Context, source *node, page []api
 
 // verifyEntries checks the signatures of entries from source, and applies verify to each with the proved commit of its height.
 func (c *Client) verifyEntries(ctx context.Context, source *node, threshold Percent, entries []api.HistoryEntry, verify func(*chain.Commit, *api.HistoryEntry) error) error {
-	groups, signed := map[Height][]*api.HistoryEntry{}, make([]api.Entry, len(entries))
-	for index := range entries {
-		entry := &entries[index]
-		groups[entry.Height/proofGroupLength], signed[index] = append(groups[entry.Height/proofGroupLength], entry), entry.Entry
-	}
-	if err := c.verifySignatures(signed); err != nil {
+	if err := c.verifySignatures(entries...); err != nil {
 		return err
+	}
+	groups := map[Height][]*api.HistoryEntry{}
+	for index := range entries {
+		key := entries[index].Height / proofGroupLength
+		groups[key] = append(groups[key], &entries[index])
 	}
 	proofs, ctx := errgroup.WithContext(ctx)
 	proofs.SetLimit(maxOpenProofGroupCount)

@@ -30,8 +30,7 @@ func NewInspector(config Config) (*Inspector, error) {
 	transport := newProtocolTransport(config.TLSConfig)
 	// A node must not be able to direct the client to another host.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	nodes, err := newNodeSet(config.Nodes, &http.Client{Transport: messageTransport{transport},
-		CheckRedirect: refuseRedirect})
+	nodes, err := newNodeSet(config.Nodes, &http.Client{Transport: convert.ErrorLimitTransport{RoundTripper: transport}, CheckRedirect: refuseRedirect})
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
@@ -26,9 +25,10 @@ var ErrStale = errors.New("no responding node follows the chain")
 // latestQuery reads the end of the finalized order. A URL can lead to several nodes,
 // so the wait for the read index and the read itself are one call.
 type latestQuery struct {
-	address   Address
-	withProof bool
-	nodeCount int
+	address Address
+	// withProof proves the account, and isTrusted not even the height.
+	withProof, isTrusted bool
+	nodeCount            int
 }
 
 // latestReport is one node's response to a latestQuery.
@@ -37,10 +37,9 @@ type latestReport struct {
 	source *node
 	// hasWaited is set if the node claims to have every transfer that was final before the call.
 	hasWaited bool
-	// commit is the proved commit at the reported height, and state the proved account if the query has withProof.
-	commit *chain.Commit
-	state  provedState
-	err    error
+	// state has the proved time of the reported height, and the account if the query has withProof.
+	state provedState
+	err   error
 }
 
 // GetFinalHeight returns a height that is final at threshold and covers every transfer that was final before the call,
@@ -52,7 +51,7 @@ func (c *Client) GetFinalHeight(ctx context.Context, threshold Percent) (Height,
 	}
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
-	latest, err := c.findLatestReport(ctx, latestQuery{nodeCount: heightSampleSize})
+	latest, err := c.findLatestReport(ctx, latestQuery{nodeCount: heightSampleSize, isTrusted: c.skipProofs})
 	height := Height(latest.GetHeight())
 	if height != 0 && !c.skipProofs && threshold > DefaultThreshold {
 		if _, err := c.proveCommit(ctx, height, threshold, latest.source, nil); err != nil {
@@ -84,9 +83,9 @@ func (c *Client) findLatestReport(ctx context.Context, query latestQuery) (lates
 		if !slices.ContainsFunc(reports, func(other latestReport) bool { return other.hasWaited && other.GetHeight() <= latest.GetHeight() }) {
 			return latest, fmt.Errorf("%w beyond height %d: %w", ErrStale, latest.GetHeight(), cmp.Or(waitErr, proofErr))
 		}
-		if !c.skipProofs && startTime.Sub(latest.commit.Time.ToTime()) > c.maxBlockAge {
+		if !query.isTrusted && startTime.Sub(latest.state.Time.ToTime()) > c.maxBlockAge {
 			return latest, fmt.Errorf("%w: block %d has the time %s, over %s before this machine's clock",
-				ErrStale, latest.GetHeight(), latest.commit.Time.ToTime().Format(time.RFC3339), c.maxBlockAge)
+				ErrStale, latest.GetHeight(), latest.state.Time.ToTime().Format(time.RFC3339), c.maxBlockAge)
 		}
 		return latest, nil
 	}
@@ -102,10 +101,7 @@ func (c *Client) collectReports(ctx context.Context, query latestQuery, excluded
 			response, err := callMethod(ctx, target.getService().GetAccount, &bulrushv1.GetAccountRequest{
 				Address: query.address.String(), WaitForNewBlocks: waits, WithProof: query.withProof,
 			})
-			if err != nil {
-				return latestReport{}, err
-			}
-			return latestReport{GetAccountResponse: response, source: target, hasWaited: waits}, nil
+			return latestReport{GetAccountResponse: response, source: target, hasWaited: waits}, err
 		})
 		for _, response := range responses {
 			reports, policy.excluded = append(reports, response), append(policy.excluded, response.source)
@@ -149,7 +145,7 @@ func (c *Client) proveHighestReport(ctx context.Context, query latestQuery, repo
 	checked := make(chan latestReport, len(reports))
 	for _, report := range reports {
 		go func() {
-			report.err = c.proveReport(proofContext, query, &report)
+			report.state, report.err = c.proveReport(proofContext, query, report)
 			checked <- report
 		}()
 	}
@@ -177,22 +173,17 @@ func (c *Client) proveHighestReport(ctx context.Context, query latestQuery, repo
 	return highest, proofErr
 }
 
-// proveReport sets the commit and the state of report.
-func (c *Client) proveReport(ctx context.Context, query latestQuery, report *latestReport) (err error) {
-	height := Height(report.GetHeight())
-	if c.skipProofs || (height == 0 && !query.withProof) {
-		report.commit = new(c.network.GetGenesisCommit())
-		return nil
-	}
-	proved, err := c.proveCommitWithRetries(ctx, max(height, 1), DefaultThreshold, report.source)
-	if err != nil {
-		return err
-	}
-	if report.commit = &proved.commit; query.withProof {
-		report.state, err = verifyState(report.commit, query.address, report.GetProof())
-		if err == nil && report.state.Height != height {
-			err = fmt.Errorf("%w: the proof is of the state at height %d, expected %d", ErrInvalid, report.state.Height, height)
+func (c *Client) proveReport(ctx context.Context, query latestQuery, report latestReport) (state provedState, err error) {
+	switch height := Height(report.GetHeight()); {
+	case query.withProof:
+		if state, err = c.proveState(ctx, report.source, query.address, height, report.GetProof()); err == nil && state.Height != height {
+			err = fmt.Errorf("%w: the proof is of the state at height %d, expected %d", ErrInvalid, state.Height, height)
+		}
+	case !query.isTrusted && height != 0:
+		var proved *provedCommit
+		if proved, err = c.proveCommitWithRetries(ctx, height, DefaultThreshold, report.source); err == nil {
+			state.Time = proved.commit.Time
 		}
 	}
-	return err
+	return state, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -183,7 +184,9 @@ func TestAccountHasOnlyProvedFields(t *testing.T) {
 }
 
 func TestSkipProofsTakesTheNodesAccount(t *testing.T) {
-	runCases(t, heightReaders, func(t *testing.T, read heightReader) {
+	readers := maps.Clone(heightReaders)
+	delete(readers, "history") // A history is always proved.
+	runCases(t, readers, func(t *testing.T, read heightReader) {
 		client, _ := startClient(t, buildChain(t, 3), Config{SkipProofs: true}, nil)
 		if expectHeight(t, read, client, 3, nil); client.GetStats().CertificateCount != 0 {
 			t.Errorf("the client has the counters %+v, expected no certificate", client.GetStats())

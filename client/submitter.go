@@ -104,8 +104,8 @@ type submitter struct {
 	// earlyHeight is the highest height of an accepted provisional result, and earlyResultAt the time of the last one.
 	earlyHeight   Height
 	earlyResultAt time.Time
-	// expiryGroups holds the groups that can still grow.
-	expiryGroups map[expiryClaimKey]*expiryGroup
+	// expiryClaims wait for a query.
+	expiryClaims map[expiryClaimKey][]*attempt
 	// prefetchedHeights holds, by threshold, the highest height whose proof was requested ahead.
 	prefetchedHeights [MaxThreshold + 1]Height
 	// validatorNodes holds, by validator index, the node that says it is that validator.
@@ -119,10 +119,10 @@ type submitter struct {
 
 func newSubmitter(client *Client, config Config) *submitter {
 	return &submitter{
-		client: client, fanOut: config.FanOut, retryDelay: config.RetryDelay, maxInFlight: config.MaxInFlight,
+		client: client, fanOut: config.FanOut, retryDelay: cmp.Or(config.RetryDelay, defaultRetryDelay), maxInFlight: cmp.Or(config.MaxInFlight, defaultMaxInFlight),
 		hedges: newPacedQueue(), retries: newPacedQueue(), entries: entrySelector{nodes: client.nodes}, hedging: newHedgePolicy(),
 		routes: map[Address]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{},
-		expiryGroups: map[expiryClaimKey]*expiryGroup{}, validatorNodes: map[uint32]*node{},
+		expiryClaims: map[expiryClaimKey][]*attempt{}, validatorNodes: map[uint32]*node{},
 	}
 }
 

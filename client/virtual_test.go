@@ -1,11 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,19 +98,8 @@ func TestPrunedErrorNeedsEveryNode(t *testing.T) {
 
 func TestSlowDownloadExtendsThePageTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const chunkCount = 10
 		serveSlowly := func(ctx context.Context, from Height) (Height, error) {
-			body := &progressReader{ReadCloser: io.NopCloser(bytes.NewReader(make([]byte, chunkCount*progressBytes))), onProgress: func() {}}
-			if onProgress, found := ctx.Value(progressKey{}).(func()); found {
-				body.onProgress = onProgress
-			}
-			for range chunkCount {
-				_, err := body.Read(make([]byte, progressBytes))
-				if err := errors.Join(err, waitForDuration(ctx, pageTimeout/2)); err != nil {
-					return 0, err
-				}
-			}
-			return from, nil
+			return from, waitForDuration(ctx, 5*pageTimeout)
 		}
 		_, err := streamVirtualBlocks(t, 1, time.Hour, serveSlowly)
 		expectNoError(t, err)
