@@ -9,40 +9,55 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
 )
 
-// maxCheckpointDelay limits the time for which the store lacks the checkpoint of the running era.
-const maxCheckpointDelay = 250 * time.Millisecond
+const (
+	// Steps 3 and 4 each fall in one of staggeredRounds rounds from firstStaggeredRound on, by the validator's index.
+	firstStaggeredRound, staggeredRounds = 2, 6
+	// maxStorageDelay limits the wait for those rounds.
+	maxStorageDelay = 500 * time.Millisecond
+	// From urgentCompactionBytes on, step 4 does not wait for its round.
+	urgentCompactionBytes = 1 << 20
+)
 
-// All validators change the era at once, so the round waits for each of their syncs. Only the rotation of the log must
-// precede the first unit. The store's share runs while the validator waits for a leader:
+// All validators change the era at once, so a round would wait for each sync that they all perform. Only step 2 precedes the first unit,
+// and the slow steps 3 and 4 delay too few validators in any round to matter (journal/decisions/era-handover.md):
 //  1. The store syncs the era's blocks once it has the last one, a round before the checkpoint.
-//  2. The log is rotated. It then has the checkpoint, and no longer the payloads of those blocks.
-//  3. The store saves the checkpoint after the first round. After a crash, restoreCheckpoint does that.
+//  2. One batch supersedes the log. It then has the checkpoint, and no longer the payloads of those blocks.
+//  3. The store saves the checkpoint. After a crash, restoreCheckpoint does that.
+//  4. The log is compacted.
 type eraStorageState struct {
 	// syncedHeight is the last block that step 1 has made durable.
 	syncedHeight chain.Height
-	// saveBy is the latest time of step 3.
-	saveBy time.Duration
+	// finishBy is the latest time of steps 3 and 4.
+	finishBy time.Duration
 }
 
-// advanceEraStorage starts step 1 or 3 as a job if it is due. The core has no urgent task.
+// advanceEraStorage starts step 1, 3 or 4 as a job if it is due. The core has no urgent task.
 func (r *Replica) advanceEraStorage() {
-	head, lastCommit := r.core.GetHead(), r.config.Store.GetLastCommit()
+	head, lastCommit, compactableBytes := r.core.GetHead(), r.config.Store.GetLastCommit(), r.log.CountCompactableBytes()
+	var err error
 	switch {
-	case r.mustSaveCheckpoint():
-		if (r.core.GetRound() > 1 && !r.core.IsLeading()) || r.hasReached(r.eraChange.storage.saveBy) {
-			checkpoint := r.checkpoint
-			var err error
-			r.startJob(StageSync, func() { err = r.config.Store.SaveCheckpoint(checkpoint) }, func() { r.completeSave(checkpoint, err) })
-		}
+	case r.mustSaveCheckpoint() && r.isStorageStepDue(0):
+		checkpoint := r.checkpoint
+		r.startJob(StageSync, func() { err = r.config.Store.SaveCheckpoint(checkpoint) }, func() { r.completeSave(checkpoint, err) })
+	case compactableBytes >= urgentCompactionBytes || (compactableBytes != 0 && r.isStorageStepDue(staggeredRounds/2)):
+		r.startJob(StageSync, func() { err = r.log.Compact() }, func() {
+			r.recordFailure(err)
+			r.logBytes.Store(r.log.GetSize())
+		})
 	case head != nil && head.IsLastOfEra() && head.ID == lastCommit.BlockID && r.eraChange.storage.syncedHeight < head.Height && !r.core.IsCollectingUnits():
 		r.startStoreSync(func() {})
 	}
 }
 
+// isStorageStepDue reports whether this validator's round, shifted by offset, has begun, and no other validator waits for it.
+func (r *Replica) isStorageStepDue(offset chain.Round) bool {
+	isInRound := r.core.GetRound() >= firstStaggeredRound+(chain.Round(r.self)+offset)%staggeredRounds
+	return (isInRound && !r.core.IsLeading()) || r.hasReached(r.eraChange.storage.finishBy)
+}
+
 // startEraLog is step 2. previous is the core that has completed the checkpoint, or nil.
-// All validators wait for the era's first leader, which therefore leaves the old records in its files for one era.
 func (r *Replica) startEraLog(previous *consensus.Core) {
-	if previous != nil && previous.LeadsNextEra() {
+	if previous != nil {
 		r.replaceLogRecords((*wal.Log).Supersede)
 	} else {
 		r.rewriteLog()
@@ -93,7 +108,7 @@ func (r *Replica) finishEra(checkpoint *chain.Checkpoint) {
 	}
 	r.startStoreSync(func() {
 		defer r.endStage(StageEraChange, r.beginStage())
-		r.eraChange.storage.saveBy = r.now + maxCheckpointDelay
+		r.eraChange.storage.finishBy = r.now + maxStorageDelay
 		if checkpoint.Block.IsLastOfEpoch() {
 			r.finishEpoch(checkpoint)
 		} else if r.startEra(checkpoint, true); r.err == nil && !r.isRunning {

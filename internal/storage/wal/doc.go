@@ -5,8 +5,8 @@
 // The log has one batch per sync. The file log holds the era's first batch and is replaced atomically, with a new salt
 // at each era change. log.batches holds the later batches, from the offset at which the first ends. Each era
 // overwrites it in place, so a sync changes no file metadata. It grows by up to 4 MiB at a time, and is halved after
-// an era that used under a third of it. An era's first leader instead appends a batch that starts with four bytes ff
-// and supersedes all earlier ones, but never twice in succession.
+// several eras that used under a third of it. A running validator first appends a batch that starts with four bytes ff
+// and supersedes all earlier ones. A few rounds later it replaces log, whose first batch then has all records since.
 //
 //	log    = "BRWAL"  version:1  salt:8  checksum:4  batch  size of log.batches:8  checksum:4
 //	batch  = salt:8  own offset:8  body size:4  body checksum:4  header checksum:4  record...

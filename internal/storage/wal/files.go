@@ -32,9 +32,11 @@ func HasSingleFileVersion(fileSystem storage.FS, directory string) bool {
 
 func roundUpToPage(size int64) int64 { return (size + pageSize - 1) / pageSize * pageSize }
 
-// computeFileSize returns the size of a batch file that holds usedBytes and has space for more.
-func computeFileSize(usedBytes int64) int64 {
-	return roundUpToPage(usedBytes + min(max(usedBytes/2, minGrowthBytes), maxGrowthBytes))
+// computeFileSize returns the size of a batch file that holds usedBytes and has space for more. The logs of
+// all validators are equally long, so the salt varies that space, or all would grow in the same round.
+func (l *Log) computeFileSize(usedBytes int64) int64 {
+	growthBytes := min(usedBytes/2, maxGrowthBytes) * int64(9+l.salt%8) / 16
+	return roundUpToPage(usedBytes + max(growthBytes, minGrowthBytes))
 }
 
 func appendChecksum(content []byte) []byte {

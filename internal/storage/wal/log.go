@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
@@ -34,9 +35,11 @@ const (
 	cachedLogBytes = 64 << 10
 	// A write ends at a multiple of pageSize, because the kernel reads a page that is partly overwritten.
 	pageSize = 4096
-	// The batch file grows by half of its size, within these bounds.
+	// The batch file grows by up to half of its size, within these bounds.
 	minGrowthBytes = 8 << 10
 	maxGrowthBytes = 4 << 20
+	// shrinkDelayRotations short eras after a long one leave the file's size unchanged, because its regrowth would delay rounds.
+	shrinkDelayRotations = 8
 )
 
 var (
@@ -85,6 +88,10 @@ type Log struct {
 	endOffset  int64
 	// firstReplayedOffset is that of the batch of Supersede, or 0 if there is none.
 	firstReplayedOffset int64
+	// liveRecords has the synced records from that batch on. It is nil if an earlier process wrote the batch, or if they exceed maxCompactedBytes.
+	liveRecords []byte
+	// rotationsUntilShrink counts down from shrinkDelayRotations.
+	rotationsUntilShrink int
 	// wasOverwritten is the result of WasOverwritten.
 	wasOverwritten bool
 	// stampedSalts has the salt of each salt stamp, or 0 for an invalid one.
@@ -159,6 +166,11 @@ func (l *Log) Append(parts ...[]byte) {
 
 // Sync makes the appended records durable, atomically. It does no I/O if there are none.
 func (l *Log) Sync() error {
+	l.retainBatch()
+	return l.syncBatch()
+}
+
+func (l *Log) syncBatch() error {
 	if l.err != nil || len(l.batch) == batchHeaderSize {
 		return l.err
 	}
@@ -168,7 +180,7 @@ func (l *Log) Sync() error {
 	l.batch = append(l.batch, make([]byte, writeEnd-batchEnd)...)
 	var err error
 	if writeEnd > l.recordedSize {
-		err = l.writeHeadFile(computeFileSize(writeEnd))
+		err = l.writeHeadFile(l.computeFileSize(writeEnd))
 	}
 	if err == nil {
 		_, err = l.file.WriteAt(l.batch, l.endOffset)
@@ -188,12 +200,21 @@ func (l *Log) Sync() error {
 }
 
 // Rotate atomically and durably replaces the whole log, including unsynced
-// records, by records. It halves a batch file of which less than a third was used.
+// records, by records. It halves a batch file of which less than a third was used recently.
 func (l *Log) Rotate(records ...[]byte) error {
+	l.replaceBatch(records)
+	return l.rotateToBatch()
+}
+
+func (l *Log) replaceBatch(records [][]byte) {
 	l.batch = l.batch[:batchHeaderSize]
 	for _, record := range records {
 		l.Append(record)
 	}
+}
+
+// rotateToBatch makes the unsynced records the whole log.
+func (l *Log) rotateToBatch() error {
 	if l.err != nil {
 		return l.err
 	}
@@ -201,15 +222,20 @@ func (l *Log) Rotate(records ...[]byte) error {
 	if err := l.writeSaltStamps(nextSalt); err != nil {
 		return l.finishWrite("rotate", err)
 	}
-	l.salt, l.firstReplayedOffset = nextSalt, 0
+	l.salt, l.firstReplayedOffset, l.liveRecords = nextSalt, 0, nil
 	l.sealBatch(l.batch, fileHeaderSize)
 	fileSize := l.recordedSize
-	if 3*l.endOffset < fileSize {
+	switch {
+	case 3*l.endOffset >= fileSize:
+		l.rotationsUntilShrink = shrinkDelayRotations
+	case l.rotationsUntilShrink > 0:
+		l.rotationsUntilShrink--
+	default:
 		fileSize = roundUpToPage(fileSize / 2)
 	}
-	l.firstBatch = append(l.firstBatch[:0], l.batch...)
+	l.firstBatch = slices.Clone(l.batch)
 	l.endOffset = fileHeaderSize + int64(len(l.batch))
-	err := l.writeHeadFile(max(fileSize, computeFileSize(l.endOffset)))
+	err := l.writeHeadFile(max(fileSize, l.computeFileSize(l.endOffset)))
 	return l.finishWrite("rotate", err)
 }
 

@@ -246,5 +246,5 @@ func (s *logScanner) migrateBatches() error {
 	if err := s.writeSaltStamps(s.salt); err != nil {
 		return err
 	}
-	return s.writeHeadFile(computeFileSize(s.endOffset))
+	return s.writeHeadFile(s.computeFileSize(s.endOffset))
 }

@@ -3,23 +3,50 @@ package wal
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // supersedingPrefix stands in place of a record's size at the start of a batch that replaces all earlier ones.
 const supersedingPrefix = math.MaxUint32
 
-// Supersede has the effect of Rotate for one sync without metadata, instead of three. It frees no space,
-// so every second call is a Rotate.
+// maxCompactedBytes limits the records that Compact copies to the head file.
+const maxCompactedBytes = 8 << 20
+
+// Supersede has the effect of Rotate for one sync without metadata, instead of three. It frees no space
+// until Compact. Without that, the next call is a Rotate.
 func (l *Log) Supersede(records ...[]byte) error {
 	if l.firstReplayedOffset != 0 {
 		return l.Rotate(records...)
 	}
-	l.batch = binary.BigEndian.AppendUint32(l.batch[:batchHeaderSize], supersedingPrefix)
-	for _, record := range records {
-		l.Append(record)
+	l.replaceBatch(records)
+	l.firstReplayedOffset, l.liveRecords = l.endOffset, slices.Clone(l.batch[batchHeaderSize:])
+	l.batch = slices.Insert(l.batch, batchHeaderSize, binary.BigEndian.AppendUint32(nil, supersedingPrefix)...)
+	return l.syncBatch()
+}
+
+// retainBatch adds the unsynced records to liveRecords, unless Compact has nothing to do.
+func (l *Log) retainBatch() {
+	if body := l.batch[batchHeaderSize:]; l.liveRecords == nil || len(l.liveRecords)+len(body) > maxCompactedBytes {
+		l.liveRecords = nil
+	} else {
+		l.liveRecords = append(l.liveRecords, body...)
 	}
-	l.firstReplayedOffset = l.endOffset
-	return l.Sync()
+}
+
+// CountCompactableBytes returns the size of the records that Compact would copy, or 0 if it would do nothing.
+func (l *Log) CountCompactableBytes() int { return len(l.liveRecords) }
+
+// Compact frees the space of the records that this process has superseded, by a rotation that keeps all later ones.
+// Unsynced records stay unsynced.
+func (l *Log) Compact() error {
+	if l.liveRecords == nil || l.err != nil {
+		return l.err
+	}
+	unsynced := l.batch
+	l.batch = append(make([]byte, batchHeaderSize, batchHeaderSize+len(l.liveRecords)), l.liveRecords...)
+	err := l.rotateToBatch()
+	l.batch = unsynced
+	return err
 }
 
 // findSupersedingBatch returns the offset of the valid batch of Supersede from the end offset on, or 0.
