@@ -27,10 +27,12 @@ const (
 	// maxDatagramMessages bounds the work for one datagram. A validator sends at most a few messages to a peer at once.
 	maxDatagramMessages = 8
 
-	// pathLifetime is the time after an acknowledgment in which datagrams carry messages. Firewalls keep a UDP flow for at least 30 s.
-	pathLifetime = 25 * time.Second
-	// From pathRefreshAge on, datagrams request an acknowledgment. Before that, those of the peer usually bring one.
-	pathRefreshAge = 10 * time.Second
+	// maxPathIdleTime is below the time for which firewalls usually keep a UDP flow with traffic in both directions.
+	maxPathIdleTime = 55 * time.Second
+	// A datagram requests an acknowledgment if an earlier message has lacked one for maxAcknowledgmentDelay. Before that, the
+	// peer's own datagrams usually bring it. The path ends if the response takes longer than acknowledgmentTimeout.
+	maxAcknowledgmentDelay = 25 * time.Second
+	acknowledgmentTimeout  = 2 * time.Second
 	// The interval between the probes of an unconfirmed path doubles from minPathProbeInterval.
 	minPathProbeInterval = time.Second
 	maxPathProbeInterval = 5 * time.Minute
@@ -44,8 +46,10 @@ type datagramSession struct {
 	mutex sync.Mutex
 	// These are the highest sequences that this end has sent, that the peer has acknowledged, and that this end has received.
 	sentSequence, acknowledgedSequence, receivedSequence uint64
-	// confirmedUntil is pathLifetime after acknowledgedSequence last grew.
-	confirmedUntil               time.Duration
+	// Datagrams carry messages before confirmedUntil.
+	confirmedUntil time.Duration
+	// requestTime is maxAcknowledgmentDelay after the first message since acknowledgedSequence last grew, or 0 without one.
+	requestTime                  time.Duration
 	nextProbeTime, probeInterval time.Duration
 }
 
@@ -82,13 +86,27 @@ func (s *datagramSession) checkPath(now time.Duration) (isConfirmed, isProbeDue 
 	return false, true
 }
 
+// recordSend reports whether the datagram must request an acknowledgment. The caller holds s.mutex.
+func (s *datagramSession) recordSend(now time.Duration, hasMessages bool) (requestsAcknowledgment bool) {
+	switch {
+	case now >= s.confirmedUntil:
+		return true
+	case s.requestTime == 0 && hasMessages:
+		s.requestTime, s.confirmedUntil = now+maxAcknowledgmentDelay, now+maxPathIdleTime
+	case s.requestTime != 0 && now >= s.requestTime:
+		s.confirmedUntil = min(s.confirmedUntil, now+acknowledgmentTimeout)
+		return true
+	}
+	return false
+}
+
 // sealDatagram overwrites buffer with the next datagram. Without messages, that is a probe or an acknowledgment.
 func (s *datagramSession) sealDatagram(buffer []byte, now time.Duration, messages [][]byte) []byte {
 	s.mutex.Lock()
 	s.sentSequence++
 	sequence := s.sentSequence
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer[:0], sequence), s.receivedSequence)
-	buffer = codec.AppendBool(buffer, now >= s.confirmedUntil-pathLifetime+pathRefreshAge)
+	buffer = codec.AppendBool(buffer, s.recordSend(now, len(messages) != 0))
 	s.mutex.Unlock()
 	for _, message := range messages {
 		buffer = codec.AppendPrefixed(buffer, message)
@@ -114,8 +132,10 @@ func (s *datagramSession) openDatagram(now time.Duration, datagram []byte) (*dat
 	}
 	s.receivedSequence = sequence
 	if content.acknowledgedSequence > s.acknowledgedSequence {
-		s.acknowledgedSequence, s.confirmedUntil = content.acknowledgedSequence, now+pathLifetime
-		s.nextProbeTime, s.probeInterval = 0, 0
+		s.acknowledgedSequence, s.confirmedUntil = content.acknowledgedSequence, now+maxPathIdleTime
+		s.requestTime, s.nextProbeTime, s.probeInterval = 0, 0, 0
+	} else if s.requestTime == 0 && now < s.confirmedUntil {
+		s.confirmedUntil = now + maxPathIdleTime
 	}
 	return content, nil
 }

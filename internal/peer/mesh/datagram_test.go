@@ -3,6 +3,7 @@ package mesh
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -17,9 +18,9 @@ func newSessionPair(t testing.TB) (dialer, acceptor *datagramSession) {
 	return dialer, acceptor
 }
 
-// exchangeDatagrams delivers an empty datagram and every acknowledgment that follows, and returns their count.
-func exchangeDatagrams(t *testing.T, now time.Duration, sender, receiver *datagramSession) int {
-	content, err := receiver.openDatagram(now, sender.sealDatagram(nil, now, nil))
+// exchangeDatagrams delivers a datagram with messages and every acknowledgment that follows, and returns their count.
+func exchangeDatagrams(t *testing.T, now time.Duration, sender, receiver *datagramSession, messages ...[]byte) int {
+	content, err := receiver.openDatagram(now, sender.sealDatagram(nil, now, messages))
 	testutil.RequireNoError(t, err)
 	if !content.requestsAcknowledgment {
 		return 1
@@ -66,14 +67,15 @@ func TestDatagramPathNeedsRecentAcknowledgments(t *testing.T) {
 	if count := exchangeDatagrams(t, 0, dialer, acceptor); count != 3 {
 		t.Errorf("the first exchange took %d datagrams, expected 3", count)
 	}
-	if count := exchangeDatagrams(t, pathRefreshAge-1, acceptor, dialer); count != 1 {
+	const lossTime = 10 * time.Second
+	if count := exchangeDatagrams(t, lossTime, acceptor, dialer); count != 1 {
 		t.Errorf("an exchange on a fresh path took %d datagrams, expected no acknowledgment", count)
 	}
 	// From now on only the acceptor's datagrams arrive.
 	var probeTimes []time.Duration
-	const endTime = pathRefreshAge + pathLifetime
-	for now := pathRefreshAge; now <= endTime+20*time.Second; now += time.Second {
-		dialer.sealDatagram(nil, now, nil)
+	const endTime = lossTime + maxAcknowledgmentDelay + acknowledgmentTimeout
+	for now := lossTime; now <= endTime+20*time.Second; now += time.Second {
+		dialer.sealDatagram(nil, now, [][]byte{{1}})
 		_, err := dialer.openDatagram(now, acceptor.sealDatagram(nil, now, nil))
 		testutil.RequireNoError(t, err)
 		isConfirmed, isProbeDue := dialer.checkPath(now)
@@ -90,6 +92,33 @@ func TestDatagramPathNeedsRecentAcknowledgments(t *testing.T) {
 	exchangeDatagrams(t, time.Hour, dialer, acceptor)
 	if isConfirmed, _ := dialer.checkPath(time.Hour); !isConfirmed {
 		t.Error("an acknowledged probe did not confirm the path")
+	}
+	if isConfirmed, _ := dialer.checkPath(time.Hour + maxPathIdleTime); isConfirmed {
+		t.Error("an idle path stays confirmed")
+	}
+}
+
+// Two of 300 validators exchange a message every 5 to 10 s.
+func TestRareMessagesNeedFewAcknowledgments(t *testing.T) {
+	const messageCount = 5000
+	for meanInterval, maxPacketRatio := range map[time.Duration]float64{5 * time.Second: 1.07, 10 * time.Second: 1.2} {
+		var sessions [2]*datagramSession
+		sessions[0], sessions[1] = newSessionPair(t)
+		random, now, packetCount := rand.New(rand.NewPCG(1, 2)), time.Duration(0), 0
+		for range messageCount {
+			now += time.Duration(random.ExpFloat64() * float64(meanInterval))
+			index := random.IntN(2)
+			if isConfirmed, _ := sessions[index].checkPath(now); isConfirmed {
+				packetCount += exchangeDatagrams(t, now, sessions[index], sessions[1-index], []byte{1})
+			} else {
+				// The message takes a TCP segment and its acknowledgment.
+				packetCount += 2 + exchangeDatagrams(t, now, sessions[index], sessions[1-index])
+			}
+		}
+		if ratio := float64(packetCount) / messageCount; ratio > maxPacketRatio {
+			t.Errorf("a message every %s takes %.2f packets, expected at most %.2f", meanInterval, ratio, maxPacketRatio)
+		}
+		t.Log(meanInterval, packetCount)
 	}
 }
 

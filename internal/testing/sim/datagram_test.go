@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The transport needs up to 25 s to notice that datagrams no longer arrive.
+// The transport needs about 30 s to notice that datagrams no longer arrive.
 func TestLostDatagramsLeaveShortGaps(t *testing.T) {
 	t.Parallel()
 	const maxGap = 2 * time.Second
