@@ -75,6 +75,9 @@ type addressState struct {
 	// addressRecords holds the latest record of each validator's key.
 	addressRecords     map[chain.PublicKey]*addressRecord
 	lastAddressRequest time.Duration
+	// addressDigest is the result of getAddressDigest for digestNetwork, which is nil after a change of a record.
+	addressDigest [sha256.Size]byte
+	digestNetwork *chain.Network
 	// addressPeerIndex is the last peer that got a request.
 	addressPeerIndex int
 }
@@ -86,7 +89,7 @@ func (m *Mesh) signOwnRecord(sequence uint64) {
 		record.version = m.config.Version
 	}
 	record.signature = m.config.Key.Sign(record.buildSigningMessage(m.config.Network.ChainID))
-	m.addressRecords[record.key] = record
+	m.addressRecords[record.key], m.digestNetwork = record, nil
 }
 
 // GetVersion returns the release that the validator with key states, or "".
@@ -109,15 +112,22 @@ func (m *Mesh) encodeAddressRecords(buffer []byte) []byte {
 	return buffer
 }
 
+// getAddressDigest returns the hash of encodeAddressRecords. The caller holds m.mutex.
+func (m *Mesh) getAddressDigest() []byte {
+	if network := m.getNetwork(); network != m.digestNetwork {
+		m.addressDigest, m.digestNetwork = sha256.Sum256(m.encodeAddressRecords(nil)), network
+	}
+	return m.addressDigest[:]
+}
+
 // requestAddresses sends a request to the next connected peer, if one is due. The caller holds m.mutex.
 func (m *Mesh) requestAddresses(now time.Duration) {
 	peers := m.table.Load().getValidators()
 	for attempt := 0; attempt < len(peers) && now >= m.lastAddressRequest+m.timing.addressInterval; attempt++ {
 		m.addressPeerIndex = (m.addressPeerIndex + 1) % len(peers)
 		if link := peers[m.addressPeerIndex].connection.Load(); link != nil {
-			digest := sha256.Sum256(m.encodeAddressRecords(nil))
 			link.awaitsAddresses, m.lastAddressRequest = true, now
-			m.outbox.enqueueMessage(link, transport.LaneBulk, append([]byte{transport.KindAddressRequest}, digest[:]...))
+			m.outbox.enqueueMessage(link, transport.LaneBulk, append([]byte{transport.KindAddressRequest}, m.getAddressDigest()...))
 		}
 	}
 }
@@ -155,9 +165,8 @@ func (m *Mesh) respondWithAddresses(link *connection, requestDigest []byte) {
 		return
 	}
 	link.peer.nextAddressResponse = now + addressResponsePeriods*m.timing.addressInterval
-	response := m.encodeAddressRecords([]byte{transport.KindAddressRecords})
-	if digest := sha256.Sum256(response[1:]); !slices.Equal(digest[:], requestDigest) {
-		m.outbox.enqueueMessage(link, transport.LaneBulk, response)
+	if !slices.Equal(m.getAddressDigest(), requestDigest) {
+		m.outbox.enqueueMessage(link, transport.LaneBulk, m.encodeAddressRecords([]byte{transport.KindAddressRecords}))
 	}
 }
 
@@ -199,7 +208,7 @@ func (m *Mesh) storeAddressRecord(record *addressRecord) *peer {
 		m.signOwnRecord(min(record.sequence, math.MaxUint64-1) + 1)
 		return nil
 	}
-	m.addressRecords[record.key] = record
+	m.addressRecords[record.key], m.digestNetwork = record, nil
 	index, _ := m.getNetwork().Validators.FindIndex(record.key)
 	return m.findPeer(transport.PeerID(index))
 }
