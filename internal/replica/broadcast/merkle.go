@@ -9,8 +9,11 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
-// maxSerialHashBytes is the largest write for which blake3 starts no goroutines.
-const maxSerialHashBytes = 48 << 10
+// These are the largest inputs of Write and of Sum256 for which blake3 starts no goroutines.
+const (
+	maxSerialHashBytes = 48 << 10
+	maxSerialSumBytes  = 64 << 10
+)
 
 // merkleTree is a complete binary tree in heap order: the root at index 1, the
 // leaves in the second half, padded with zero hashes. The signed shard count
@@ -53,7 +56,7 @@ func computeRoot(leaf chain.Hash, index int, proof []byte) chain.Hash {
 
 // hashBody returns the leaf of a shard body: its BLAKE3 hash.
 func hashBody(body []byte) chain.Hash {
-	if len(body) <= maxSerialHashBytes {
+	if len(body) <= maxSerialSumBytes {
 		return blake3.Sum256(body)
 	}
 	hasher := blake3.New(hashSize, nil)

@@ -6,6 +6,11 @@ const (
 	// A machine handles messagesPerSecond small messages, and one costs as much CPU time as maxMessageCostBytes.
 	messagesPerSecond   = 1600
 	maxMessageCostBytes = 40 << 10
+	// maxDatagramBodyBytes leaves room for the headers in a packet of 60,000 bytes, about the most that a network stack
+	// handles at once. A larger shard takes several segments and their acknowledgment, so it counts as two messages.
+	maxDatagramBodyBytes = 56 << 10
+	// More than maxDatagramCount data shards would leave few groups, and each relay a long burst without congestion control.
+	maxDatagramCount = 16
 	// relayLossRate is the share of withholding relays for which a shape is chosen.
 	relayLossRate = 0.135
 	// receiverCostFactor weighs a receiver's work against a relay's, because all validators of a machine receive at once.
@@ -37,7 +42,11 @@ func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, 
 		for groupCount := 1; dataShards > 0 && groupCount*totalShards <= maxRelayCount; groupCount++ {
 			// The leader, a relay and a receiver handle their messages one after the other.
 			messageCount := groupCount*totalShards + receiverCount/groupCount + receiverCostFactor*totalShards
-			if cost := messageCount * (messageCostBytes + size/dataShards); cost < bestCost {
+			shardCost := messageCostBytes + size/dataShards
+			if size/dataShards > maxDatagramBodyBytes && size <= maxDatagramCount*maxDatagramBodyBytes {
+				shardCost += messageCostBytes
+			}
+			if cost := messageCount * shardCost; cost < bestCost {
 				best, bestCost = Shape{dataShards, totalShards, groupCount}, cost
 			}
 		}

@@ -33,3 +33,11 @@ func TestChosenShapesKeepTheFailureRate(t *testing.T) {
 		}
 	}
 }
+
+func TestShardsOfABlockFitInDatagrams(t *testing.T) {
+	for size := 20 << 10; size <= 700<<10; size += 10 << 10 {
+		if shape, _ := ChooseShape(size, 280, 200, 60<<20, 0.02); getBodySize(size, shape.DataShards) > maxDatagramBodyBytes+1 {
+			t.Errorf("%d bytes have the shape %+v, expected shards of at most %d bytes", size, shape, maxDatagramBodyBytes)
+		}
+	}
+}
