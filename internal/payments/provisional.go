@@ -10,7 +10,7 @@ import (
 // maxQueuedSpeculations limits the blocks that wait for the dispatcher. Provisional results may be omitted.
 const maxQueuedSpeculations = 4
 
-// speculation is a block that may still lose. It reaches no cache, and no waiter ends because of it.
+// speculation is a block that may still lose. It reaches no cache before its execution, and no waiter ends because of it.
 type speculation struct {
 	block     *orderedBlock
 	collector chain.ValidatorIndex
@@ -30,8 +30,11 @@ func (s *Service) OnSpeculation(block *chain.Block, payload application.Payload,
 	if s.waiters.provisionalCount.Load() == 0 {
 		return
 	}
-	if commit, outcomes, found := s.config.Ledger.FindSpeculatedOutcomes(block.ID); found && commit.OutcomeCount != 0 {
-		s.waiters.queueSpeculation(speculation{s.buildOrderedBlock(block, commit, payload.(*ledger.Payload), outcomes), collector})
+	if commit, outcomes, tree := s.config.Ledger.FindSpeculatedOutcomes(block.ID); commit.OutcomeCount != 0 {
+		ordered := s.buildOrderedBlock(block, commit, payload.(*ledger.Payload), outcomes)
+		ordered.tree = tree
+		s.speculatedBlocks[commit.Height%maxQueuedSpeculations] = ordered
+		s.waiters.queueSpeculation(speculation{ordered, collector})
 	}
 }
 

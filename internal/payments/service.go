@@ -94,6 +94,8 @@ type Service struct {
 	waiters     *waiterSet
 	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
 	recentBlocks, loadedBlocks blockCache
+	// speculatedBlocks has the last blocks of OnSpeculation, by height. Only the executing goroutine uses it.
+	speculatedBlocks [maxQueuedSpeculations]*orderedBlock
 	// replayHeapMutex blocks all indexers during a collection of limitReplayHeap, which would count their allocations as live.
 	replayHeapMutex sync.Mutex
 
@@ -294,10 +296,13 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 	if err != nil {
 		return commit, nil, err
 	}
-	executed := payload.(*ledger.Payload)
-	ordered := a.service.buildOrderedBlock(block, commit, executed, outcomes)
-	if a.service.pool.HasPending() {
-		ordered.tree = a.service.config.Ledger.TakeOutcomeTree()
+	speculated := &a.service.speculatedBlocks[commit.Height%maxQueuedSpeculations]
+	ordered := *speculated
+	if *speculated = nil; ordered == nil || ordered.header.Commit != commit {
+		ordered = a.service.buildOrderedBlock(block, commit, payload.(*ledger.Payload), outcomes)
+		if a.service.pool.HasPending() {
+			ordered.tree = a.service.config.Ledger.TakeOutcomeTree()
+		}
 	}
 	a.service.recentBlocks.putBlock(ordered)
 	return commit, outcomes, nil

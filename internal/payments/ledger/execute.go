@@ -115,11 +115,7 @@ func (l *outcomeLeaves) buildOutcomeTree(tree *transfer.Tree, entries []Entry, o
 
 // TakeOutcomeTree returns the outcome tree of the block that Execute has just
 // applied. The ledger reuses the memory of a tree that nobody takes.
-func (l *Ledger) TakeOutcomeTree() *transfer.Tree {
-	taken := l.outcomeTree
-	l.outcomeTree = transfer.Tree{}
-	return &taken
-}
+func (l *Ledger) TakeOutcomeTree() *transfer.Tree { return l.outcomeTree.Share() }
 
 // VerifyOutcomes checks, without executing, that the payload and outcomes of a
 // block at or below the last executed height give the ordered transfers that commit covers.

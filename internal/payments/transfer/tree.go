@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/shabatch"
@@ -85,7 +86,7 @@ func ReduceToRoot(leaves []chain.Hash) chain.Hash {
 }
 
 // Tree holds every level of one block's outcome tree, so that a path costs no
-// hashing. Except for Rebuild, its methods are safe for concurrent use.
+// hashing. Except for Rebuild and Share, its methods are safe for concurrent use.
 type Tree struct {
 	// nodes is the memory of the levels after Rebuild.
 	nodes  []chain.Hash
@@ -109,6 +110,12 @@ func (t *Tree) Rebuild(ids []chain.Hash, outcomes []Outcome) {
 	}
 	HashLeaves(t.nodes[:len(ids)], ids, outcomes)
 	t.computeLevels(t.nodes[:len(ids)], t.nodes[len(ids):])
+}
+
+// Share returns an immutable view of t. The next Rebuild of t takes new memory.
+func (t *Tree) Share() *Tree {
+	t.nodes = nil
+	return &Tree{levels: slices.Clone(t.levels), root: t.root}
 }
 
 // computeLevels stores the levels above leaves in buffer. They have fewer nodes than there are leaves and levels together.

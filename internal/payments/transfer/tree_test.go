@@ -103,3 +103,16 @@ func FuzzVerifyPath(f *testing.F) {
 		}
 	})
 }
+
+func TestSharedTreeOutlastsARebuild(t *testing.T) {
+	var tree Tree
+	outcomes := make([]Outcome, 3)
+	for _, nextIDs := range [][]chain.Hash{{{4}, {5}, {6}}, nil} {
+		tree.Rebuild([]chain.Hash{{1}, {2}, {3}}, outcomes)
+		shared := tree.Share()
+		tree.Rebuild(nextIDs, outcomes)
+		if !VerifyPath(shared.GetRoot(), HashLeaf(chain.Hash{2}, 0), 1, 3, shared.GetPath(1)) {
+			t.Errorf("a rebuild with %d ids has changed the shared tree", len(nextIDs))
+		}
+	}
+}
