@@ -214,13 +214,13 @@ func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Pro
 		r.holdProposal(leader, proposal, encoded)
 		return
 	}
-	r.offerProposedPayload(leader, proposal)
+	r.offerProposedPayload(leader, proposal, len(encoded))
 	r.inbox = append(r.inbox, inboundMessage{leader, proposal})
 }
 
-func (r *Replica) offerProposedPayload(leader chain.ValidatorIndex, proposal *wire.Proposal) {
+func (r *Replica) offerProposedPayload(leader chain.ValidatorIndex, proposal *wire.Proposal, messageSize int) {
 	if block := proposal.GetUnit().Block; block != nil {
-		r.offerPayload(payloadOffer{leader, proposal.GetLeaderRound(), block.ID, proposal.PartHashes, proposal.Payload})
+		r.offerPayload(payloadOffer{leader, proposal.GetLeaderRound(), block.ID, proposal.PartHashes, proposal.Payload}, messageSize)
 	}
 }
 

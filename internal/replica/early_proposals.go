@@ -57,11 +57,11 @@ func (p *earlyProposals) countBytes() (byteCount int) {
 	return byteCount
 }
 
-// findPayload returns a copy of the payload of block, or nil.
+// findPayload returns the payload of block, or nil.
 func (p *earlyProposals) findPayload(block *chain.Block) []byte {
 	for _, early := range *p {
 		if early.blockID == block.ID && early.leader == block.Proposer {
-			return slices.Clone(early.payload)
+			return detachPayload(early.payload, len(early.encoded))
 		}
 	}
 	return nil
@@ -99,7 +99,7 @@ func (r *Replica) deliverEarlyProposals() {
 			r.payloads.earlyProposals[index].isDelivered = true
 			_, message := r.decodeMessage(transport.PeerID(early.leader), early.encoded)
 			if proposal, isProposal := message.(*wire.Proposal); isProposal && len(proposal.PartHashes) != 0 {
-				r.offerProposedPayload(early.leader, proposal)
+				r.offerProposedPayload(early.leader, proposal, len(early.encoded))
 			}
 			r.inbox = append(r.inbox, inboundMessage{early.leader, message})
 		}

@@ -148,7 +148,7 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 		r.handlePart(peer, message)
 	case *wire.UnitResponse:
 		for _, attached := range message.Payloads {
-			r.offerPayload(payloadOffer{leader: peer, blockID: attached.BlockID, encoded: attached.Payload})
+			r.offerPayload(payloadOffer{leader: peer, blockID: attached.BlockID, encoded: attached.Payload}, len(encoded))
 		}
 		r.inbox = append(r.inbox, inboundMessage{peer, message})
 	default:

@@ -180,7 +180,15 @@ func (r *Replica) isOfferAwaited(offer payloadOffer) bool {
 	return offer.round >= round && offer.round <= round+maxRoundLead && r.core.ExpectsBroadcast(offer.round, offer.leader)
 }
 
-func (r *Replica) offerPayload(added payloadOffer) {
+// detachPayload copies payload unless it is most of the message that it aliases, which a sender can pad to any size.
+func detachPayload(payload []byte, messageSize int) []byte {
+	if 4*len(payload) >= 3*messageSize {
+		return payload
+	}
+	return slices.Clone(payload)
+}
+
+func (r *Replica) offerPayload(added payloadOffer, messageSize int) {
 	if len(added.encoded)+len(added.partHashes) == 0 {
 		return
 	}
@@ -199,8 +207,7 @@ func (r *Replica) offerPayload(added payloadOffer) {
 	if ownCount == maxOffersPerLeader || len(r.payloads.offers) == maxOffers {
 		r.payloads.offers = slices.Delete(r.payloads.offers, oldest, oldest+1)
 	}
-	// The payload aliases a message that its sender can pad to any size.
-	added.encoded = slices.Clone(added.encoded)
+	added.encoded = detachPayload(added.encoded, messageSize)
 	r.payloads.offers = append(r.payloads.offers, added)
 }
 

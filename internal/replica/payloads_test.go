@@ -16,7 +16,7 @@ func TestPayloadOfferDoesNotRetainItsMessage(t *testing.T) {
 	f := newRelayFixture(t)
 	message := make([]byte, transport.MaxMessageSize)
 	reference := weak.Make(&message[0])
-	f.offerPayload(payloadOffer{leader: f.leader, round: 1000, encoded: message[len(message)-1:]})
+	f.offerPayload(payloadOffer{leader: f.leader, round: 1000, encoded: message[len(message)-1:]}, len(message))
 	runtime.GC()
 	if reference.Value() != nil || len(f.payloads.offers) != 1 {
 		t.Errorf("%d offers retain a message of %d bytes", len(f.payloads.offers), transport.MaxMessageSize)
