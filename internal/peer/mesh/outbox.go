@@ -45,7 +45,7 @@ type sendState struct {
 	// isScheduled is true while the connection is in outbox.scheduled or a goroutine is writing to it.
 	isScheduled bool
 	isDiscarded bool
-	// hasWritten is true if the connection has been scheduled since the last takeWriteFlag.
+	// hasWritten is true if a batch may have been written since the last takeWriteFlag.
 	hasWritten bool
 	// hasStreamData is true if anything but messages of transport.LaneDatagram has been queued since isScheduled was false.
 	hasStreamData bool
@@ -168,7 +168,7 @@ func (o *outbox) enqueueControl(link *connection, kind frameType) {
 func (o *outbox) scheduleConnection(link *connection, isStreamData bool) {
 	link.hasStreamData = isStreamData || link.isScheduled && link.hasStreamData
 	if !link.isScheduled {
-		link.isScheduled, link.hasWritten = true, true
+		link.isScheduled = true
 		o.scheduled.pushBack(link)
 		sendSignal(o.signal)
 	}
@@ -330,6 +330,7 @@ func (o *outbox) encryptBatch(link *connection) (hasBulkLeft bool, err error) {
 	scratch := plaintextPool.Get().(*[maxBatchSize]byte)
 	defer plaintextPool.Put(scratch)
 	o.mutex.Lock()
+	link.hasWritten = true
 	batch := o.appendLiveFrames(scratch[:0], link)
 	liveSize, isLiveDrained := len(batch), link.lanes[transport.LaneLive].bytes == 0
 	if isLiveDrained || link.isBulkDue() {
