@@ -36,6 +36,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Two counts prove a history](decisions/counted-histories.md)
 - [CPU time per round](decisions/cpu-per-round.md)
 - [The lock did not protect the data](decisions/data-lock.md)
+- [The cost of a validator on slow machines](decisions/slow-machine-cost.md)
 - [Datagrams for the messages of a round](decisions/datagrams.md)
 - [The national scenario on 287 machines](decisions/national-run.md)
 - [When a node records evidence](decisions/deferred-evidence.md)

@@ -53,3 +53,5 @@ A sleep of 1 ms between the collector's batches, to save wake-ups, lengthened th
 | TCP after a timeout, near a bare quorum, and below 64 validators | There a single loss can cost a round. `TestLostDatagramsLeaveShortGaps` has gaps of up to 0.9 s when all datagrams vanish. |
 
 QUIC was not built: it acknowledges its datagrams too, and moves the cost of a stream into the process.
+
+Explicit acknowledgments proved not to be rare, and [their rule changed](slow-machine-cost.md#packets).

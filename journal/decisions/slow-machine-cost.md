@@ -1,0 +1,77 @@
+# The cost of a validator on slow machines
+
+## Problem
+
+On a slow set of the testbed, `burst` ordered 11,500 of 15,000 transfers/s, in 3.6 blocks a second. The aim was a third less cost per transfer and round.
+A third of the machines had no idle time, and the round waits for them. One of those spent 58% of its core in user mode, 26% in the kernel, and lost 13% to its host.
+
+| share of a median machine's core, `perf` in the burst | |
+| --- | ---: |
+| signatures | 21% |
+| everything else in the validators' user mode, of which collection and allocation are a fifth | 34% |
+| the validators' system calls and interrupts | 8% |
+| the tunnel and its kernel workers | 12% |
+| idle | 19% |
+
+Only two functions exceeded 3%. Pages were not the problem: the kernel's page allocation took 0.3%, and the heap and most mapped files already had huge pages.
+
+## Signatures
+
+Time per signature relative to the parent of "Check signatures with shorter randomizers and cached square roots". Old and new verified the same batches in turn, 15 times each,
+with a cold second-level cache, on a loaded Zen 5. Senders are Zipf-distributed over a million keys. Each column includes those to its left.
+
+| batch | verifier | old, µs | scalar code | shorter randomizers | hints |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 280 units | IFMA | 1.4 | 0.96 | 0.90 | 0.81 to 0.88, by noise |
+| 150 transfers | IFMA | 1.8 | 0.97 | 0.93 | 0.87 to 0.89 |
+| 2,500 | IFMA | 1.2 | 0.95 | 0.86 | 0.81 to 0.82 |
+| 8,000 | IFMA | 1.2 | 0.94 | 0.85 | 0.81 to 0.83 |
+| 280 units | AVX2 | 4.4 | | 0.91 | 0.90 |
+| 150 transfers | AVX2 | 5.6 | | 0.94 | 0.85 |
+| 2,500 | AVX2 | 3.9 | | 0.87 | 0.80 |
+| 2,500 | portable | 9.7 | | 0.93 | |
+
+**Randomizers** have digits only in the low windows of each lane, so an R point takes 8 bucket additions instead of 16 and no kernel changes.
+A bad batch now passes with a probability of 2^-62 instead of 2^-126. The values are secret and new for each batch, so an attacker gets one try per batch that a node checks, and a penalty for each failure.
+At 100,000 tries a second, one node would err once in a million years. It would then compute another commit hash than the quorum, and halt.
+
+**Hints** are the x coordinates of 131,072 recent keys. The curve equation checks a hint, so the table has no tags and no lock, and a wrong entry changes no verdict.
+They gain less than the missing square roots, because a batch already has one term per key, and each key pays for the check.
+
+## Packets
+
+**Acknowledgments of datagrams.** A datagram requested one once the last was 10 s old, and [we had assumed](datagrams.md) that this is rare. But a pair of 300 validators exchanges a message
+only every 5 to 10 s, and a confirmation of the path needs one in each direction. The requests went to the collector too, whose messages are half of a round.
+The limit now applies to the oldest unacknowledged message. Packets per message for Poisson traffic:
+
+| rule | one message per 5 s | per 10 s | a broken path loses messages for |
+| --- | ---: | ---: | --- |
+| age of the last acknowledgment: request at 10 s, end at 25 s | 1.40 | 1.89 | 25 s |
+| the same at 45 and 110 s | 1.02 | 1.11 | 110 s |
+| age of the oldest unacknowledged message: request at 25 s, end 2 s later (chosen) | 1.02 | 1.10 | 27 s and one message |
+
+An idle path now lasts 55 s. A firewall that forgets a flow after 30 s therefore drops some datagrams to the dialing end.
+
+**Shards.** The code for a block of 320 KB was 5 of 8, whose shards of 64 KB just missed a datagram. Each took two or three TCP segments and an acknowledgment.
+The cost model now counts such a shard as two messages, which gives 8 of 12: half the packets and 6% fewer bytes. Above 896 KB nothing changes.
+Without that limit a proposal of 2 MB had 40 of 52 shards in two groups, and a test's relay refused the largest one.
+
+## Smaller changes
+
+Shares are those of the testbed's profiles. None was timed alone.
+
+| change | share of a validator |
+| --- | --- |
+| Provisional results use the ledger's outcome tree, and the execution reuses their list of ids | 2% of the time at an entry node, and 2% of the allocation |
+| No copy of a payload that is most of its message | 4% of the allocation |
+| The digest of the address records is cached | 0.5% of the time, 2% of the allocation |
+| No `TCP_INFO` after a datagram | 3 of 36 system calls in a round |
+
+## Not built
+
+| idea | estimate |
+| --- | --- |
+| The leader sends the sum of four R points' x coordinates, from which about 23 multiplications per point recover them without a square root | 3% of a slow machine with IFMA and 10% with AVX2, less 1.5 to 2% for 8 more bytes per transfer, and a longer step at the leader |
+| Affine bucket additions with a shared inversion | 3% of a machine, for new kernels with exceptional cases |
+| Pooled buffers for shards | 1.3% of a validator, and an owner for every message |
+| `O_DIRECT` for the log | On ext4 on a loop device, five processes on a core took 0.11 to 0.15 ms of CPU time per sync instead of 0.13 to 0.19, and waited as long. |
