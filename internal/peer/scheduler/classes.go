@@ -33,6 +33,8 @@ type limits struct {
 	networkBytesPerSecond int64
 	// A peer's rate is its share of bytesPerSecond, and at least minPeerBytesPerSecond.
 	minPeerBytesPerSecond int64
+	// followsChain raises the rate of the class to that of the chain, and that of each peer to chainRateFactor times as much.
+	followsChain bool
 	// A peer can save its rate for a second, or for longer up to minPeerBurstBytes.
 	minPeerBurstBytes int64
 	// spareBytesPerSecond and spareBurstBytes describe a bucket that pays for peers that have used up their own.
@@ -50,6 +52,9 @@ type limits struct {
 	maxPeerUnsentBytes int
 }
 
+// chainRateFactor lets an observer with one peer gain on the chain.
+const chainRateFactor = 2
+
 var classLimits = [ClassCount]limits{
 	ClassControl: {
 		name: "control", bytesPerSecond: 2 << 20,
@@ -60,13 +65,13 @@ var classLimits = [ClassCount]limits{
 	ClassFetch:         buildFetchLimits("fetch"),
 	ClassStoredPayload: buildFetchLimits("stored_payload"),
 	ClassCatchUp: {
-		name: "catch_up", bytesPerSecond: 64 << 20, networkBytesPerSecond: 512 << 20,
+		name: "catch_up", bytesPerSecond: 64 << 20, networkBytesPerSecond: 512 << 20, followsChain: true,
 		minPeerBytesPerSecond: 2 << 20, minPeerBurstBytes: 2 << 20,
 		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 512 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
 	},
 	ClassBacklog: {
-		name: "backlog", bytesPerSecond: 64 << 20, networkBytesPerSecond: 176 << 20,
+		name: "backlog", bytesPerSecond: 64 << 20, networkBytesPerSecond: 176 << 20, followsChain: true,
 		minPeerBytesPerSecond: 2 << 20, minPeerBurstBytes: 2 << 20,
 		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,

@@ -82,6 +82,8 @@ type classState struct {
 	limits        *limits
 	bucket, spare tokenbucket.Bucket
 	peerRates     []int64
+	// chainRate is the argument of SetChainRate if limits.followsChain is set, and otherwise 0.
+	chainRate int64
 	// queues has one entry for each peer that ever sent a request. The transport bounds the peer ids.
 	queues map[transport.PeerID]*peerQueue
 	// waiting lists the queues that are not empty.
@@ -127,14 +129,44 @@ func (s *Scheduler) SetWeights(weights []chain.Weight) {
 	for class := range s.classes {
 		state := &s.classes[class]
 		rate := state.limits.computeRate(len(weights))
-		state.bucket, state.peerRates = tokenbucket.New(rate, rate/2), tokenbucket.DivideRate(rate, weights)
+		state.bucket, state.peerRates = tokenbucket.New(max(rate, state.chainRate), rate/2), tokenbucket.DivideRate(rate, weights)
 		for peer, queue := range state.queues {
 			if int(peer) < len(weights) && state.payer == state {
-				peerRate := max(state.limits.minPeerBytesPerSecond, state.peerRates[peer])
-				*queue.bucket = tokenbucket.New(peerRate, max(peerRate, state.limits.minPeerBurstBytes))
+				*queue.bucket = state.newPeerBucket(peer)
 			}
 		}
 	}
+}
+
+// SetChainRate gives the bytes per second by which the chain grows. Under fixed limits no observer could follow a faster one.
+func (s *Scheduler) SetChainRate(now time.Duration, bytesPerSecond int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for class := range s.classes {
+		if state := &s.classes[class]; state.limits.followsChain {
+			state.chainRate = bytesPerSecond
+			state.bucket.SetRate(now, max(state.limits.computeRate(len(state.peerRates)), bytesPerSecond))
+			for peer, queue := range state.queues {
+				queue.bucket.SetRate(now, state.getPeerRate(peer))
+			}
+		}
+	}
+}
+
+// getBasePeerRate is getPeerRate for an idle chain.
+func (c *classState) getBasePeerRate(peer transport.PeerID) int64 {
+	if int(peer) < len(c.peerRates) {
+		return max(c.limits.minPeerBytesPerSecond, c.peerRates[peer])
+	}
+	return c.limits.minPeerBytesPerSecond
+}
+
+func (c *classState) getPeerRate(peer transport.PeerID) int64 {
+	return max(c.getBasePeerRate(peer), chainRateFactor*c.chainRate)
+}
+
+func (c *classState) newPeerBucket(peer transport.PeerID) tokenbucket.Bucket {
+	return tokenbucket.New(c.getPeerRate(peer), max(c.getBasePeerRate(peer), c.limits.minPeerBurstBytes))
 }
 
 // SetRoundTripFunc lets the scheduler tell a distant peer from one that reads slowly. Call it before any other method.
@@ -147,16 +179,16 @@ func (s *Scheduler) getQueue(state *classState, peer transport.PeerID) *peerQueu
 	if queue := state.queues[peer]; queue != nil {
 		return queue
 	}
-	rate, kind := state.limits.minPeerBytesPerSecond, readerKind{group: groupObservers}
+	kind := readerKind{group: groupObservers}
 	if int(peer) < len(state.peerRates) {
-		rate, kind.group = max(rate, state.peerRates[peer]), groupValidators
+		kind.group = groupValidators
 	}
 	if s.readers[peer] == nil {
 		s.readers[peer] = &reader{readerKind: kind, peer: peer}
 	}
 	queue := &peerQueue{reader: s.readers[peer]}
 	if state.payer == state {
-		queue.bucket = new(tokenbucket.New(rate, max(rate, state.limits.minPeerBurstBytes)))
+		queue.bucket = new(state.newPeerBucket(peer))
 	} else {
 		queue.bucket = s.getQueue(state.payer, peer).bucket
 	}

@@ -31,6 +31,15 @@ func DivideRate[Weight ~uint64](totalRate int64, weights []Weight) []int64 {
 	return rates
 }
 
+// SetRate changes the rate from now on, and keeps the tokens.
+func (b *Bucket) SetRate(now time.Duration, tokensPerSecond int64) {
+	if tokensPerSecond = max(1, tokensPerSecond); tokensPerSecond != b.tokensPerSecond {
+		missingCount := b.capacity - b.CountTokens(now)
+		b.tokensPerSecond = tokensPerSecond
+		b.fullAt = now + b.ComputeRefillDuration(missingCount)
+	}
+}
+
 // ComputeRefillDuration returns the time in which the bucket gains tokenCount tokens, rounded down.
 func (b *Bucket) ComputeRefillDuration(tokenCount int64) time.Duration {
 	return time.Duration(tokenCount * int64(time.Second) / b.tokensPerSecond)

@@ -58,6 +58,7 @@ type Server struct {
 	responder
 	// subscribers has at most one entry per peer.
 	subscribers []*subscriber
+	chainRate   chainRateMeter
 }
 
 // NewServer returns an idle server.
@@ -137,6 +138,9 @@ func (s *Server) Advance(now time.Duration) time.Duration {
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(old *subscriber) bool {
 		return !s.config.Transport.IsConnected(old.peer)
 	})
+	if s.chainRate.addSample(now, s.store.GetLastCommit().Time, s.store.GetAppendedBytes()) {
+		s.config.Scheduler.SetChainRate(now, s.chainRate.peakBytesPerSecond)
+	}
 	deadline := noDeadline
 	for _, target := range s.subscribers {
 		if target.isQueued || target.credit <= 0 || target.next.height > getCertifiedHeight(s.store) {

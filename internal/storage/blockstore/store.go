@@ -90,8 +90,9 @@ type Store struct {
 	config       Config
 	segmentBytes int64
 	// observer is nil before FinishRecovery.
-	observer    Observer
-	repairCount atomic.Int64
+	observer      Observer
+	repairCount   atomic.Int64
+	appendedBytes atomic.Int64
 
 	// fileMutex guards activeFile against its replacement during a Sync.
 	fileMutex  sync.Mutex
@@ -201,6 +202,7 @@ func (s *Store) appendRecord(record *Record) error {
 	if err := s.writeFrame(height, 0, record.Append); err != nil {
 		return err
 	}
+	s.appendedBytes.Add(int64(len(record.Payload)))
 	s.mutex.Lock()
 	s.lastCommit, s.active.last = record.Commit, height
 	if count := len(s.ranges); count != 0 && s.ranges[count-1].Last+1 == height {
@@ -217,6 +219,9 @@ func (s *Store) appendRecord(record *Record) error {
 	}
 	return nil
 }
+
+// GetAppendedBytes returns the size of the payloads that Append has written since Open.
+func (s *Store) GetAppendedBytes() int64 { return s.appendedBytes.Load() }
 
 // isActiveSegmentCurrent reports whether the active segment ends at the last commit.
 func (s *Store) isActiveSegmentCurrent() bool {

@@ -19,6 +19,7 @@ const (
 	// orderStallTimeout ends the wait for the rest of the order if no block arrives.
 	orderStallTimeout = 20 * time.Second
 	accountReadTime   = 2 * time.Second
+	maxPendingBlocks  = 4
 )
 
 // orderReader follows the archive node and stores each entry as a submission index.
@@ -29,10 +30,28 @@ type orderReader struct {
 	height   atomic.Uint64
 }
 
+// followOrder compacts up to maxPendingBlocks at once, since one core handles fewer transfers than a network can order.
 func (r *orderReader) followOrder(ctx context.Context) {
-	verifier := sigverify.New()
-	for {
-		for block, err := range r.node.client.StreamBlocks(ctx, client.BlockRange{From: chain.Height(r.height.Load() + 1), WithTransfers: true}) {
+	pending := make(chan chan record.Block, maxPendingBlocks)
+	go func() {
+		defer close(pending)
+		verifier := sigverify.New()
+		r.visitBlocks(ctx, func(block *client.Block) {
+			result := make(chan record.Block, 1)
+			pending <- result
+			go func() { result <- r.compactBlock(block, verifier) }()
+		})
+	}()
+	for result := range pending {
+		compact := <-result
+		r.recorder.Update(func(host *record.Host) { host.Order = append(host.Order, compact) })
+		r.height.Store(uint64(compact.Commit.Height))
+	}
+}
+
+func (r *orderReader) visitBlocks(ctx context.Context, visit func(*client.Block)) {
+	for next := chain.Height(1); ; {
+		for block, err := range r.node.client.StreamBlocks(ctx, client.BlockRange{From: next, WithTransfers: true}) {
 			// An archive that restored a snapshot reports pruned until it has filled the gap.
 			if _, isPruned := errors.AsType[*client.PrunedError](err); isPruned || ctx.Err() != nil {
 				break
@@ -40,9 +59,8 @@ func (r *orderReader) followOrder(ctx context.Context) {
 				r.addProblem(err.Error())
 				return
 			}
-			compact := r.compactBlock(block, verifier)
-			r.recorder.Update(func(host *record.Host) { host.Order = append(host.Order, compact) })
-			r.height.Store(uint64(block.Commit.Height))
+			next = block.Commit.Height + 1
+			visit(block)
 		}
 		if !r.SleepUntil(ctx, r.GetOffset()+slowPollInterval) {
 			return
