@@ -11,21 +11,14 @@ import (
 const (
 	// The first disseminatorCount leaders of a round each build a part for it.
 	disseminatorCount = 4
-	// While validators stream, the timeout fits short rounds. So the parts of a round have at most
-	// partPercent of the recent payload size, and a backlog goes into several rounds.
-	partPercent = 200
 	// partFailureRate is the share of the receivers that a part may miss, because they can fetch it in time.
 	partFailureRate = 0.15
 )
 
 type disseminatorState struct {
-	plannedParts []plannedPart
-	// ownParts holds the parts of this node that a proposal may still cite.
-	ownParts partStore
+	// plannedRound is that of the own part whose forwards are arriving, or 0.
+	plannedRound chain.Round
 }
-
-// plannedPart is a part that is still to be built for round, whose forwards are sent in forwardRound.
-type plannedPart struct{ round, forwardRound chain.Round }
 
 // expectsPart allows for one disseminator more, since a node that lags may have an outdated order.
 func (r *Replica) expectsPart(round chain.Round, sender chain.ValidatorIndex) bool {
@@ -42,37 +35,28 @@ func (r *Replica) chooseDisseminator(round chain.Round) (_ chain.ValidatorIndex,
 	if len(disseminators) == 0 {
 		return 0, false
 	}
-	return disseminators[int(r.self)%len(disseminators)], true
+	return disseminators[(int(r.self)+int(round))%len(disseminators)], true
 }
 
-func (r *Replica) planOwnParts() {
-	state, round := &r.streaming, r.core.GetRound()
-	for ahead := round + 1; ahead <= round+leadRounds; ahead++ {
-		isPlanned := slices.ContainsFunc(state.plannedParts, func(planned plannedPart) bool { return planned.round == ahead })
-		if !isPlanned && state.ownParts.findSentPart(r.self, ahead) == nil && slices.Contains(r.core.ListDisseminators(ahead, disseminatorCount), r.self) {
-			state.plannedParts = append(state.plannedParts, plannedPart{ahead, round})
-		}
+// planOwnPart ranks the leaders in the same round as the forwarders do.
+func (r *Replica) planOwnPart() {
+	if round := r.core.GetRound() + leadRounds; slices.Contains(r.core.ListDisseminators(round, disseminatorCount), r.self) {
+		r.streaming.plannedRound = round
 	}
 }
 
-// broadcastDuePart builds the next part once two-thirds of its forwarders have sent entries, or else a round later.
-func (r *Replica) broadcastDuePart() {
+// broadcastPlannedPart follows the proposal of the round of the forwards, by which all punctual validators have sent theirs.
+func (r *Replica) broadcastPlannedPart() {
 	state := &r.streaming
-	if len(state.plannedParts) == 0 {
-		return
-	}
-	planned, expectedCount := state.plannedParts[0], (r.validators.Len()-1)/disseminatorCount
-	if state.round > planned.forwardRound || 3*r.config.Application.CountForwarders() >= 2*expectedCount {
-		if state.plannedParts = state.plannedParts[1:]; planned.round >= state.round && r.signing.MaySign() {
-			r.broadcastPart(planned.round)
-		}
+	round := state.plannedRound
+	if state.plannedRound = 0; round >= state.round && round != 0 && r.signing.MaySign() {
+		r.broadcastPart(round)
 	}
 }
 
-// getPartLimit returns the limit on the bytes of an own part.
+// getPartLimit returns the limit on the bytes of an own part. A limit that followed the recent blocks more closely would fall with each small one.
 func (r *Replica) getPartLimit() int {
-	return min(r.core.GetPayloadLimit(), r.streaming.scaleRecentSize(partPercent), r.config.Application.GetPayloadWindow()) /
-		min(disseminatorCount, r.validators.Len())
+	return min(r.core.GetPayloadLimit(), r.config.Application.GetPayloadWindow()) / min(disseminatorCount, r.validators.Len())
 }
 
 // broadcastPart builds the own part for round from the forwards so far.
@@ -82,7 +66,7 @@ func (r *Replica) broadcastPart(round chain.Round) {
 	r.endStage(StageBuildPayload, begin)
 	own := newPart(r.self, round, payload.GetBytes())
 	own.isChecked, own.payload = true, payload
-	if r.streaming.ownParts = append(r.streaming.ownParts, own); len(own.encoded) == 0 {
+	if len(own.encoded) == 0 {
 		return
 	}
 	defer r.endStage(StageBroadcast, r.beginStage())

@@ -16,11 +16,9 @@ const (
 	// kindPartReceipt is followed by the hashes of the citable parts that the sender holds.
 	kindPartReceipt = transport.FirstOptionalKind + 5
 	// A part that has missed the proposal of its round may be cited for lateCitationRounds more.
-	lateCitationRounds = 1
+	lateCitationRounds = 2
 	// Another's part may have foreignPartFactor times the limit of an own one, since validators estimate the load differently.
 	foreignPartFactor = 2
-	// While validators stream, a proposal itself carries at most inlinePercent of the recent payload size.
-	inlinePercent = 50
 )
 
 type selectionState struct {
@@ -34,8 +32,7 @@ type selectionState struct {
 
 // isCitable reports whether a proposal of round may cite stored. A backup leader may repeat the citations of the first.
 func (r *Replica) isCitable(stored *part, round chain.Round) bool {
-	return (stored.citedRound == 0 || stored.citedRound == round) && stored.round <= round && stored.round+lateCitationRounds >= round &&
-		(stored.sender == r.self || len(stored.encoded) <= foreignPartFactor*r.getPartLimit())
+	return (stored.citedRound == 0 || stored.citedRound == round) && stored.round <= round && stored.round+lateCitationRounds >= round && !stored.isOversized
 }
 
 // sendPartReceipt precedes the own unit on its way to the leaders of forward.
@@ -70,13 +67,16 @@ func (r *Replica) handlePartReceipt(peer chain.ValidatorIndex, hashes []byte) {
 }
 
 // isAvailable reports whether over half of the weight holds stored. Otherwise a disseminator could give its
-// part to the leader alone, and make that leader miss its turn. A leader answers for its own part.
+// part to the leader alone, and make that leader miss its turn.
 func (r *Replica) isAvailable(stored *part) bool {
-	weight := r.validators.Weights[r.self] + r.validators.Weights[stored.sender]
+	weight := r.validators.Weights[r.self]
+	if stored.sender != r.self {
+		weight += r.validators.Weights[stored.sender]
+	}
 	for _, holder := range stored.holders {
 		weight += r.validators.Weights[holder]
 	}
-	return stored.sender == r.self || 2*weight > r.validators.TotalWeight
+	return 2*weight > r.validators.TotalWeight
 }
 
 // buildWithParts returns the payload for request: the valid and available parts that fit, oldest first, and a remainder from the pool.
@@ -101,14 +101,15 @@ func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) 
 		}
 	}
 	if state.isActive {
-		maxBytes = min(maxBytes, state.scaleRecentSize(inlinePercent))
+		// The timeout fits rounds with parts, so a backlog goes into several rounds.
+		maxBytes = min(maxBytes, max(minStreamedBytes, state.blockBytes))
 	}
 	pending := append(r.listPendingPayloads(request.Parent), payloads...)
 	if len(payloads) == 0 {
 		return r.buildFromPool(pending, maxBytes)
 	}
 	// A build empties the inbox, which may hold the forwards for the next own part.
-	if len(state.plannedParts) == 0 {
+	if state.plannedRound == 0 {
 		remainder := r.buildFromPool(pending, maxBytes)
 		payloads, state.remainder = append(payloads, remainder), remainder.GetBytes()
 	}

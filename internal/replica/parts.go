@@ -19,13 +19,13 @@ import (
 //  1. Parts never affect validity. A join counts only if it yields the bytes that the block commits to,
 //     and a failed one leaves the payload to be fetched.
 //  2. The store has one part per sender and round, and maxStoredPartBytes in all.
-//  3. Signatures are checked early only for the parts that the next proposal may cite.
+//  3. Signatures are checked early only for the parts that the next two proposals may cite.
 
 const (
 	// maxStoredPartBytes covers the largest honest parts of the rounds that are in use. Each counts as at least minStoredPartBytes.
 	maxStoredPartBytes, minStoredPartBytes = 12 << 20, 32 << 10
 	// retainedPartRounds is the age up to which a part is served.
-	retainedPartRounds = 3
+	retainedPartRounds = lateCitationRounds + 2
 )
 
 type part struct {
@@ -34,6 +34,8 @@ type part struct {
 	// key is computeRequestKey of hash.
 	hash, key chain.Hash
 	encoded   []byte
+	// isOversized is set if the part far exceeded the limit on an own one when it arrived.
+	isOversized bool
 	// isChecked is set once the early check has begun. It sets payload if the part is valid.
 	isChecked bool
 	payload   application.Payload
@@ -114,15 +116,18 @@ func (r *Replica) handlePart(sender chain.ValidatorIndex, message *wire.Part) {
 		return
 	}
 	// The payload aliases shards that its sender can pad.
-	r.payloads.parts.addPart(newPart(sender, message.Round, slices.Clone(message.Payload)), r.core.GetRound())
+	added := newPart(sender, message.Round, slices.Clone(message.Payload))
+	added.isOversized = len(added.encoded) > foreignPartFactor*r.getPartLimit()
+	r.payloads.parts.addPart(added, r.core.GetRound())
 }
 
-// startPartCheck starts to decode and verify a part that the next proposal may cite, and reports whether that has completed.
+// startPartCheck starts to decode and verify a part that one of the next two proposals may cite, and reports whether that has completed.
 func (r *Replica) startPartCheck() bool {
 	checked := r.payloads.parts.findMatch(func(stored *part) bool {
-		return !stored.isChecked && stored.citedRound == 0 && r.isCitable(stored, r.core.GetRound())
+		round := r.core.GetRound()
+		return !stored.isChecked && stored.citedRound == 0 && (r.isCitable(stored, round) || (r.isCitable(stored, round+1) && !r.core.IsCollecting()))
 	})
-	if checked == nil {
+	if checked == nil || r.core.GetPayloadLimit() == 0 {
 		return false
 	}
 	checked.isChecked = true

@@ -12,10 +12,10 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
-// Under a high load, validators stream the payloads in parts (journal/decisions/payload-parts.md). In round r:
+// Under a high load, validators stream the payloads in parts (journal/decisions/payload-parts.md). On entering round r:
 //
-//  1. a validator forwards its entries to one disseminator of round r+leadRounds, and holds them back until a block can have them;
-//  2. each of those builds a part from its forwards and broadcasts it (disseminators.go);
+//  1. a validator forwards its entries to one disseminator of round r+2, and holds them back until it has that one's part;
+//  2. each disseminator of round r+1 builds a part from its forwards and broadcasts it (disseminators.go);
 //  3. a validator tells the leader of round r which parts it holds;
 //  4. that leader proposes the parts that most hold, followed by the forwards that it has left (part_selection.go).
 //
@@ -27,10 +27,8 @@ const (
 	// which it saves less than the rounds of its lead. It ends below streamingEndPercent of that.
 	minStreamedBytes, minStreamedRate = 112 << 10, 2 << 20
 	streamingEndPercent               = 55
-	// loadSmoothing is the inverse of the weight of one round in the load.
-	loadSmoothing = 4
-	// The first round of streaming has a forward for each round of the lead, extraForwardPercent of the round estimate apart.
-	extraForwardPercent = 33
+	// loadDecayRounds is the time constant with which the load falls. It rises at once.
+	loadDecayRounds = 8
 )
 
 // StreamingConfig has what the decision to stream depends on, beside the load.
@@ -44,14 +42,14 @@ type StreamingConfig struct {
 
 type streamingState struct {
 	isActive bool
-	// blockBytes is a moving average of the median payload size.
+	// blockBytes is the decaying maximum of the median payload size.
 	blockBytes int
 	era        chain.Era
 	round      chain.Round
-	// isForwarded marks the rounds, from round on, for which this node has forwarded early.
-	isForwarded map[chain.Round]bool
-	// forwardAt is the time of the next early forward.
-	forwardAt time.Duration
+	// awaitedParts has, for each recent round for which this node has forwarded early, the disseminator.
+	awaitedParts map[chain.Round]chain.ValidatorIndex
+	// isDue is set until the early forward and the own part of round have left.
+	isDue bool
 	disseminatorState
 	selectionState
 }
@@ -71,7 +69,7 @@ func (r *Replica) updateStreaming() {
 	if !isKnown {
 		return
 	}
-	state.blockBytes += (r.scalePayloadSize(size) - state.blockBytes) / loadSmoothing
+	state.blockBytes = max(r.scalePayloadSize(size), state.blockBytes-state.blockBytes/loadDecayRounds)
 	minBytes := max(minStreamedBytes, int(minStreamedRate*r.estimator.GetEstimate()/time.Second))
 	if state.isActive {
 		minBytes = minBytes * streamingEndPercent / 100
@@ -83,33 +81,31 @@ func (r *Replica) updateStreaming() {
 // enterStreamingRound schedules the early forward and the own part, once for each round of the core.
 func (r *Replica) enterStreamingRound() {
 	state, round := &r.streaming, r.core.GetRound()
-	if state.isForwarded == nil || state.era != r.era {
-		*state = streamingState{isActive: state.isActive, blockBytes: state.blockBytes, era: r.era, isForwarded: map[chain.Round]bool{}}
+	if state.awaitedParts == nil || state.era != r.era {
+		*state = streamingState{isActive: state.isActive, blockBytes: state.blockBytes, era: r.era, awaitedParts: map[chain.Round]chain.ValidatorIndex{}}
 	} else if state.round == round {
 		return
 	}
-	state.round, state.forwardAt = round, consensus.NoDeadline
-	r.config.Application.ReleaseTurns(r.getTurn(round) - 1)
+	state.round, state.isDue = round, true
 	if !r.stages.verify.hasJob(StageValidatePayload) {
 		r.payloads.parts.releaseParts(max(round, lateCitationRounds) - lateCitationRounds)
 	}
 	r.payloads.parts.pruneParts(round)
-	maps.DeleteFunc(state.isForwarded, func(other chain.Round, _ bool) bool { return other < round })
-	state.ownParts = slices.DeleteFunc(state.ownParts, func(own *part) bool { return own.round+lateCitationRounds < round })
-	if r.updateStreaming(); !state.isActive || r.core.GetPayloadLimit() == 0 {
-		state.plannedParts = nil
-		return
+	maps.DeleteFunc(state.awaitedParts, func(other chain.Round, _ chain.ValidatorIndex) bool { return other+lateCitationRounds < round })
+	// A decoded part keeps its entries from being forwarded again. Those that it omits need not wait.
+	releasedTurn := r.getTurn(round) - 1
+	if sender, isAwaited := state.awaitedParts[round]; isAwaited {
+		if awaited := r.payloads.parts.findSentPart(sender, round); awaited != nil && awaited.payload != nil {
+			releasedTurn++
+		}
 	}
-	state.forwardAt = r.now
-	if !state.isForwarded[round] {
-		state.forwardAt += r.estimator.GetEstimate() * extraForwardPercent / 100
-	}
-	r.planOwnParts()
+	r.config.Application.ReleaseTurns(releasedTurn)
+	r.updateStreaming()
 }
 
 // hasForwardedEarly reports whether an early forward replaces forward. Any leader of the round can cite its part.
 func (r *Replica) hasForwardedEarly(forward consensus.Forward) bool {
-	if r.streaming.isForwarded[forward.Round] {
+	if _, isAwaited := r.streaming.awaitedParts[forward.Round]; isAwaited {
 		return r.streaming.isActive
 	}
 	// The leader that got the last forward of this round has failed.
@@ -126,51 +122,49 @@ func (r *Replica) collectForward(head *dag.Block, round chain.Round) []byte {
 	return entries
 }
 
-// advanceStreaming sends the early forward and the own part when they are due.
+// advanceStreaming follows the own unit of a round with the own part and the early forward.
 func (r *Replica) advanceStreaming() {
 	state := &r.streaming
-	if !r.isRunning || !state.isActive || state.era != r.era || state.round != r.core.GetRound() {
+	if !r.isRunning || !state.isDue || state.era != r.era || state.round != r.core.GetRound() {
 		return
 	}
-	if r.hasReached(state.forwardAt) {
+	if state.isDue = false; r.core.GetPayloadLimit() == 0 {
+		state.plannedRound = 0
+		return
+	}
+	if r.broadcastPlannedPart(); state.isActive {
+		r.planOwnPart()
 		r.forwardEarly()
 	}
-	r.broadcastDuePart()
 }
 
-// forwardEarly serves the first of the next rounds that has not had a forward.
+// forwardEarly serves a later round if the own messages miss their leaders.
 func (r *Replica) forwardEarly() {
 	defer r.endStage(StageForward, r.beginStage())
 	state := &r.streaming
-	target, lastRound := state.round+max(1, r.core.CountLateRounds()), state.round+leadRounds
-	for target < lastRound && state.isForwarded[target] {
-		target++
-	}
-	if state.forwardAt = consensus.NoDeadline; target < lastRound {
-		state.forwardAt = r.now + r.estimator.GetEstimate()*extraForwardPercent/100
-		r.hasReached(state.forwardAt)
-	}
+	target := state.round + leadRounds + r.core.CountLateRounds()
 	disseminator, found := r.chooseDisseminator(target)
-	if state.isForwarded[target] = found; !found || disseminator == r.self {
+	if _, isAwaited := state.awaitedParts[target]; isAwaited || !found {
 		return
 	}
-	if entries := r.collectForward(r.core.GetHead(), target+lateCitationRounds); entries != nil {
+	if state.awaitedParts[target] = disseminator; disseminator == r.self {
+		return
+	}
+	if entries := r.collectForward(r.core.GetHead(), target); entries != nil {
 		r.sendRoundMessage(wire.Encode(r.era, &wire.Forward{Entries: entries}), disseminator)
 	}
 }
 
-// listPendingPayloads returns the effective payloads up to head, and the own parts that no proposal has cited.
+// listPendingPayloads returns the effective payloads up to head, and the parts that a proposal may still cite, of this node
+// and of its disseminators. With all parts, any disseminator could keep an entry from being forwarded.
 func (r *Replica) listPendingPayloads(head *dag.Block) []application.Payload {
 	payloads := r.listEffectivePayloads(head)
-	for _, own := range r.streaming.ownParts {
-		if own.citedRound == 0 {
-			payloads = append(payloads, own.payload)
+	for _, stored := range r.payloads.parts {
+		sender, isAwaited := r.streaming.awaitedParts[stored.round]
+		if (stored.sender == r.self || (isAwaited && stored.sender == sender)) && stored.citedRound == 0 && stored.payload != nil &&
+			stored.round+lateCitationRounds >= r.core.GetRound() {
+			payloads = append(payloads, stored.payload)
 		}
 	}
 	return payloads
-}
-
-// scaleRecentSize returns percent of the recent payload size.
-func (s *streamingState) scaleRecentSize(percent int) int {
-	return max(minStreamedBytes, s.blockBytes) * percent / 100
 }
