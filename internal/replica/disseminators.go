@@ -70,7 +70,7 @@ func (r *Replica) broadcastPart(round chain.Round) {
 		return
 	}
 	defer r.endStage(StageBroadcast, r.beginStage())
-	r.payloads.parts.addPart(own, r.core.GetRound())
+	r.payloads.parts.addPart(own, r.getOldestCitableRound())
 	r.counters.PartsSent++
 	failureRate := partFailureRate
 	if !r.hasQuorumMargin() {

@@ -30,6 +30,10 @@ type selectionState struct {
 	remainder  []byte
 }
 
+func (r *Replica) getOldestCitableRound() chain.Round {
+	return max(r.core.GetRound(), lateCitationRounds) - lateCitationRounds
+}
+
 // isCitable reports whether a proposal of round may cite stored. A backup leader may repeat the citations of the first.
 func (r *Replica) isCitable(stored *part, round chain.Round) bool {
 	return (stored.citedRound == 0 || stored.citedRound == round) && stored.round <= round && stored.round+lateCitationRounds >= round && !stored.isOversized

@@ -118,7 +118,7 @@ func (r *Replica) handlePart(sender chain.ValidatorIndex, message *wire.Part) {
 	// The payload aliases shards that its sender can pad.
 	added := newPart(sender, message.Round, slices.Clone(message.Payload))
 	added.isOversized = len(added.encoded) > foreignPartFactor*r.getPartLimit()
-	r.payloads.parts.addPart(added, r.core.GetRound())
+	r.payloads.parts.addPart(added, r.getOldestCitableRound())
 }
 
 // startPartCheck starts to decode and verify a part that one of the next two proposals may cite, and reports whether that has completed.

@@ -88,7 +88,7 @@ func (r *Replica) enterStreamingRound() {
 	}
 	state.round, state.isDue = round, true
 	if !r.stages.verify.hasJob(StageValidatePayload) {
-		r.payloads.parts.releaseParts(max(round, lateCitationRounds) - lateCitationRounds)
+		r.payloads.parts.releaseParts(r.getOldestCitableRound())
 	}
 	r.payloads.parts.pruneParts(round)
 	maps.DeleteFunc(state.awaitedParts, func(other chain.Round, _ chain.ValidatorIndex) bool { return other+lateCitationRounds < round })
@@ -162,7 +162,7 @@ func (r *Replica) listPendingPayloads(head *dag.Block) []application.Payload {
 	for _, stored := range r.payloads.parts {
 		sender, isAwaited := r.streaming.awaitedParts[stored.round]
 		if (stored.sender == r.self || (isAwaited && stored.sender == sender)) && stored.citedRound == 0 && stored.payload != nil &&
-			stored.round+lateCitationRounds >= r.core.GetRound() {
+			stored.round >= r.getOldestCitableRound() {
 			payloads = append(payloads, stored.payload)
 		}
 	}

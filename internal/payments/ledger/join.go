@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -36,15 +37,14 @@ func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload
 		if err := checkPartVersion(part.encoded); err != nil {
 			return nil, err
 		}
-		if part.signatures.verdict.Load() == signaturesValid && joined.signatures.validCount == entryCount {
-			joined.signatures.validCount += len(part.entries)
-		}
+		isValid := part.signatures.verdict.Load() == signaturesValid
+		joined.signatures.isValid = append(joined.signatures.isValid, slices.Repeat([]bool{isValid}, len(part.entries))...)
 		entryCount, maxBytes = entryCount+len(part.entries), maxBytes+len(part.encoded)+application.MaxJoinOverhead
 	}
 	if entryCount == 0 {
 		return &Payload{}, nil
 	}
-	if joined.signatures.validCount == entryCount {
+	if !slices.Contains(joined.signatures.isValid, false) {
 		joined.signatures.verdict.Store(signaturesValid)
 	}
 	joined.entries = allocateEntries(entryCount)[:0]

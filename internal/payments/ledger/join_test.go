@@ -45,7 +45,7 @@ func TestJoinedPayloadEqualsItsDecodedBytes(t *testing.T) {
 			if isChecked {
 				h.CheckSignatures(part)
 			}
-			if !isChecked || part.IsVoid() || uncheckedCount != 0 {
+			if !isChecked || part.IsVoid() {
 				uncheckedCount += len(transfers)
 			}
 			parts, partBytes = append(parts, part), partBytes+len(part.GetBytes())
@@ -61,7 +61,7 @@ func TestJoinedPayloadEqualsItsDecodedBytes(t *testing.T) {
 			t.Fatalf("joined payload is %+v, expected %+v", joined, decoded)
 		}
 		if counter.checkCount != uncheckedCount {
-			t.Fatalf("%d signature checks after the join, expected the %d that follow the valid parts", counter.checkCount, uncheckedCount)
+			t.Fatalf("%d signature checks after the join, expected the %d outside the valid parts", counter.checkCount, uncheckedCount)
 		}
 		if change := len(joined.GetBytes()) - partBytes; max(change, -change) > len(parts)*application.MaxJoinOverhead {
 			t.Fatalf("the join changed the size of %d parts by %d bytes", len(parts), change)

@@ -20,8 +20,8 @@ const (
 // signatureState is what is known of a payload's signatures.
 type signatureState struct {
 	verdict atomic.Uint32
-	// validCount is the number of leading entries that came from checked parts.
-	validCount int
+	// isValid marks the entries that came from checked parts. It is nil unless the payload was joined.
+	isValid []bool
 	// checkMutex makes a second caller of CheckSignatures wait for the verdict of the first.
 	checkMutex sync.Mutex
 }
@@ -55,17 +55,18 @@ func (l *Ledger) checkSignatures(payload *Payload) {
 	}
 	batch := signatureBatches.Get().(*signatureBatch)
 	defer signatureBatches.Put(batch)
-	entries := payload.entries[payload.signatures.validCount:]
+	entries := payload.entries
 	entryCount := len(entries)
 	batch.checks = slices.Grow(batch.checks[:0], entryCount)
 	batch.messages = slices.Grow(batch.messages[:0], entryCount)[:entryCount]
 	defer clear(batch.checks[:entryCount])
 	var isVerified []bool
+	isValid := payload.signatures.isValid
 	if l.findVerified != nil {
 		isVerified = l.findVerified(entries)
 	}
 	for index := range entries {
-		if entry := &entries[index]; isVerified == nil || !isVerified[index] {
+		if entry := &entries[index]; (isVerified == nil || !isVerified[index]) && (isValid == nil || !isValid[index]) {
 			batch.checks = append(batch.checks, entry.FillSignatureCheck(entry.ID, &batch.messages[index]))
 		}
 	}

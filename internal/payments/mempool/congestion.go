@@ -22,6 +22,8 @@ const (
 	maxPipelineDepth = 4
 	waitingBlocks    = 3
 	minHoldTime      = time.Second
+	// While the node streams, streamedBlocks more are in forwards and parts.
+	streamedBlocks = 2
 	// In an idle network a pool also holds headroomBlocks whole blocks. None is left at saturatedFill.
 	headroomBlocks = 4
 	saturatedFill  = 0.85
@@ -53,6 +55,7 @@ type congestion struct {
 	payloadLimit, forwardLimit, capacity int
 	// recentCount is about the number of transfers in the second fullest recent block.
 	recentCount int
+	isStreaming bool
 }
 
 func newCongestion(network *chain.Network) congestion {
@@ -96,6 +99,9 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	headroom := int(float64(blockCapacity) * free * free)
 
 	heldCount := share * (min(len(unexecuted), maxPipelineDepth) + waitingBlocks)
+	if c.isStreaming {
+		heldCount += share * streamedBlocks
+	}
 	if c.blockInterval > 0 {
 		heldCount = max(heldCount, int(time.Duration(removedCount)*minHoldTime/(historyBlocks*c.blockInterval)))
 	}

@@ -31,6 +31,7 @@ func (p *Pool) GetPayloadWindow() int { return p.congestion.window.getSize() }
 func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool) (entries []*entry, omittedCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.congestion.isStreaming = p.holds.lastTurn > p.holds.releasedTurn
 	p.congestion.updateLimits(unexecuted)
 	p.topUpLimit = p.congestion.forwardLimit
 	if len(p.queue) == 0 {

@@ -6,14 +6,16 @@ import "github.com/bulrush-network/bulrush/internal/replica/application"
 // which would broadcast it twice. Only the loop uses it.
 type holdState struct {
 	// lastBatch is the result of the last CollectForward.
-	lastBatch    []*entry
-	releasedTurn application.Turn
+	lastBatch []*entry
+	// lastTurn is that of the last HoldForwarded.
+	lastTurn, releasedTurn application.Turn
 }
 
 func (h *holdState) isHeld(queued *entry) bool { return queued.heldTurn > h.releasedTurn }
 
 // HoldForwarded implements application.Pool.
 func (p *Pool) HoldForwarded(turn application.Turn) {
+	p.holds.lastTurn = turn
 	for _, forwarded := range p.holds.lastBatch {
 		forwarded.heldTurn = turn
 	}
@@ -22,12 +24,4 @@ func (p *Pool) HoldForwarded(turn application.Turn) {
 // ReleaseTurns implements application.Pool.
 func (p *Pool) ReleaseTurns(last application.Turn) {
 	p.holds.releasedTurn = max(p.holds.releasedTurn, last)
-}
-
-// CountForwarders implements application.Pool.
-func (p *Pool) CountForwarders() (count int) {
-	for index := range p.inbox.forwarders {
-		count += min(1, p.inbox.forwarders[index].transferCount)
-	}
-	return count
 }

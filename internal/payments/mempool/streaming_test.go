@@ -23,7 +23,17 @@ func TestHeldTransfersWaitForTheEndOfTheirTurn(t *testing.T) {
 	if batchCount := countBatchTransfers(t, pool.CollectForward(nil)); batchCount != 3 {
 		t.Errorf("the batch has %d transfers, expected the 3 of the released turn", batchCount)
 	}
-	if count := c.pools[0].CountForwarders(); count != 1 {
-		t.Errorf("the leader counts %d forwarders, expected 1", count)
+}
+
+func TestPoolHasSpaceForTheTransfersThatItStreams(t *testing.T) {
+	pool := newCluster(t, pooltest.NewNetwork(t, 4), 10).pools[0]
+	pool.CollectForward(nil)
+	capacity := pool.GetStats().Capacity
+	pool.HoldForwarded(7)
+	pool.CollectForward(nil)
+	streamingCapacity := pool.GetStats().Capacity
+	pool.ReleaseTurns(7)
+	if pool.CollectForward(nil); streamingCapacity <= capacity || pool.GetStats().Capacity != capacity {
+		t.Errorf("the capacity is %d before, %d during and %d after a hold, expected more only during it", capacity, streamingCapacity, pool.GetStats().Capacity)
 	}
 }

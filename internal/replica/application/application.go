@@ -168,8 +168,6 @@ type Pool interface {
 	// HasPending reports whether this node holds accepted or forwarded entries
 	// that are not executed. An idle network lengthens its rounds.
 	HasPending() bool
-	// CountForwarders returns the number of validators whose batches wait for BuildPayload.
-	CountForwarders() int
 	// GetPayloadWindow returns the limit on the bytes of a block that this node builds, with all its parts.
 	GetPayloadWindow() int
 	// PreparePayload does a part of the next BuildPayload's work while the leader waits for units.

@@ -30,9 +30,6 @@ func (a *Application) ReleaseTurns(last application.Turn) {
 	maps.DeleteFunc(a.holds.turns, func(_ string, turn application.Turn) bool { return turn <= last })
 }
 
-// CountForwarders implements application.Pool.
-func (a *Application) CountForwarders() int { return len(a.forwarded) }
-
 // GetPayloadWindow implements application.Pool.
 func (a *Application) GetPayloadWindow() int { return int(a.network.Parameters.MaxPayloadBytes) }
 
