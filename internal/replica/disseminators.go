@@ -54,9 +54,28 @@ func (r *Replica) broadcastPlannedPart() {
 	}
 }
 
-// getPartLimit returns the limit on the bytes of an own part. A limit that followed the recent blocks more closely would fall with each small one.
+// getPartLimit returns the limit on the bytes of an own part. A limit that followed the recent blocks
+// more closely would fall with each small one.
 func (r *Replica) getPartLimit() int {
-	return min(r.core.GetPayloadLimit(), r.config.Application.GetPayloadWindow()) / min(disseminatorCount, r.validators.Len())
+	return r.payloads.parts.divideLimit(min(r.core.GetPayloadLimit(), r.config.Application.GetPayloadWindow()), min(disseminatorCount, r.validators.Len()))
+}
+
+// divideLimit returns the share of blockLimit that the largest part has had in every stored round, or one in partCount
+// before the second. With few entry nodes, one disseminator gets all entries. A hostile one is in only some rounds.
+func (s *partStore) divideLimit(blockLimit, partCount int) int {
+	largestBytes, totalBytes := map[chain.Round]int64{}, map[chain.Round]int64{}
+	for _, stored := range *s {
+		largestBytes[stored.round] = max(largestBytes[stored.round], int64(len(stored.encoded)))
+		totalBytes[stored.round] += int64(len(stored.encoded))
+	}
+	if len(totalBytes) < 2 {
+		return blockLimit / partCount
+	}
+	limit := blockLimit
+	for round, total := range totalBytes {
+		limit = min(limit, int(int64(blockLimit)*largestBytes[round]/total))
+	}
+	return max(limit, blockLimit/partCount)
 }
 
 // broadcastPart builds the own part for round from the forwards so far.

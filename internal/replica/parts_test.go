@@ -24,3 +24,19 @@ func TestPartStoreKeepsTheNearestRoundsWithinItsLimit(t *testing.T) {
 		t.Error("pruning kept the old part, or dropped a coming one")
 	}
 }
+
+func TestPartLimitFollowsTheSpreadOfTheLoad(t *testing.T) {
+	const blockLimit = 400 << 10
+	for senderCount, expected := range map[int]int{0: blockLimit / 4, 1: blockLimit, 4: blockLimit / 4} {
+		var store partStore
+		for index := range 4 * senderCount {
+			store.addPart(newPart(chain.ValidatorIndex(index/4), chain.Round(index%4), make([]byte, blockLimit/2)), 0)
+		}
+		if senderCount != 1 {
+			store.addPart(&part{sender: 9, encoded: make([]byte, 2*blockLimit)}, 0)
+		}
+		if limit := store.divideLimit(blockLimit, 4); limit != expected {
+			t.Errorf("the limit with %d parts a round is %d bytes, expected %d", senderCount, limit, expected)
+		}
+	}
+}
