@@ -312,6 +312,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A restore hid the last reported block of a lost log](bugs/restore-after-a-lost-log.md)
 - [A restore among many silent peers never finished](bugs/restore-among-silent-peers.md)
 - [A restored home signed twice](bugs/restored-home-signs-twice.md)
+- [Era notices paused an honest peer](bugs/era-notices-paused-a-peer.md)
 - [Retired keys could prove a result for a new transfer](bugs/retired-keys-proved-new-results.md)
 - [A node retracted final blocks after a restart or in catch-up](bugs/retracted-final-heights.md)
 - [`transfer --nonce` paid twice after an export](bugs/retry-after-an-export.md)

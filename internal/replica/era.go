@@ -26,16 +26,17 @@ const (
 	checkpointRepeatInterval = 2 * time.Second
 )
 
-// eraNoticeInterval is the least time between two notices that tell one peer that its era has ended. An honest
-// backlog arrives at once, and a notice for each of its messages would exhaust the budget of its sender.
-const eraNoticeInterval = 10 * time.Millisecond
+// eraNoticeInterval is the least time between two notices that tell one peer of the same later era. Notices draw on
+// that peer's budget for control responses, and its smallest share pays for one in this interval.
+const eraNoticeInterval = 250 * time.Millisecond
 
 // servedCheckpoint is the last checkpoint that was sent to a peer.
 type servedCheckpoint struct {
 	era      chain.Era
 	repeatAt time.Duration
-	// noticeAt is the earliest time of the next notice.
-	noticeAt time.Duration
+	// noticeEra is the era of the last notice, and noticeAt the earliest time of its repetition.
+	noticeEra chain.Era
+	noticeAt  time.Duration
 }
 
 type futureMessages struct {
@@ -226,15 +227,15 @@ func (r *Replica) admitEra(peer chain.ValidatorIndex, era chain.Era, kind wire.K
 	if era >= r.era && kind == wire.KindUnits {
 		r.subscription.pausedUntil[peer] = 0
 	}
-	switch {
+	switch served := &r.eraChange.servedCheckpoints[peer]; {
 	case era > r.era:
 		r.notePeerEra(peer, era)
 		if r.isRunning && era == r.era+1 {
 			r.eraChange.futureMessages[peer].addMessage(encoded, maxFutureMessages, r.validators.Len())
 		}
-	case r.now < r.eraChange.servedCheckpoints[peer].noticeAt:
+	case r.now < served.noticeAt && served.noticeEra == r.getProvenEra():
 	case era < r.getProvenEra() && (kind == wire.KindUnits || kind == wire.KindUnitRequest):
-		r.eraChange.servedCheckpoints[peer].noticeAt = r.now + eraNoticeInterval
+		served.noticeEra, served.noticeAt = r.getProvenEra(), r.now+eraNoticeInterval
 		// The envelope's era tells peer that it is behind. It requests the checkpoint unless it completes it itself.
 		r.enqueueResponse(peer, scheduler.ClassControl, func(int) ([]byte, int) {
 			return wire.Encode(r.getProvenEra(), &wire.CheckpointRequest{}), 0
