@@ -148,7 +148,8 @@ func TestPlainRequestToTLSListenerGetsAnExplanation(t *testing.T) {
 	})
 }
 
-func TestKnownIssueConnectionFloodDelaysNewConnections(t *testing.T) {
+// docs/threat-model.md states this limit.
+func TestLimitConnectionFloodDelaysNewConnections(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	var delay time.Duration
 	synctest.Test(t, func(t *testing.T) {

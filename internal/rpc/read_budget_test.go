@@ -155,7 +155,8 @@ func TestTinyChunksArePaced(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFloodBeyondBothBudgetsDelaysNewConnections(t *testing.T) {
+// docs/threat-model.md states this limit.
+func TestLimitFloodBeyondBothBudgetsDelaysNewConnections(t *testing.T) {
 	const frameUnknown, hostCount, attemptCount = 0x55, 250, 50
 	ledger := rpctest.NewChain(t, "test")
 	flood := append(buildUnreadRequests(0, ""), bytes.Repeat(appendFrame(nil, frameUnknown, 0, 0, strings.Repeat("x", 255)), 40)...)

@@ -9,5 +9,8 @@
 **Partial fix.** After 5 s without a quorum's statements, an observer replaces one peer every 2 s (`TestObserverReplacesPeersUntilAQuorumResponds`).
 One rerun on a star of ten passed, but did not record whether it needed a replacement.
 
-**Remains.** An observer that can reach no better peer still fails (`TestKnownIssueObserverWithoutAQuorumInTwoHopsRefusesReads`). Relaying requests further was not attempted.
+**Second fix.** A validator that reaches no quorum passes its observers' nonces on, with the relay that upstream observers use. So an observer at any leaf of a star reads without
+a replacement (`TestValidatorWithoutAQuorumRelaysTheReadOfItsObserver`). Requests of validators are not relayed, since they could circulate.
+
+**Remains.** An observer that is over three hops from a quorum, and can reach no better peer, still fails (`TestKnownIssueObserverWithoutAQuorumInThreeHopsRefusesReads`).
 Waiving the validators that its peers cannot reach was rejected, because it brings back old nonces at the end of a partition.

@@ -13,3 +13,6 @@ A shorter timeout was not tried, because [its duplicates filled the link](../dec
 **Tests.** `TestWithheldRangeOnANarrowLinkIsRepeatedBeforeItsTimeout`. Both seeds pass with the fix at their commits.
 
 **Cost.** At most one duplicate per range. A real link that drops packets delays no poll, so a range that is merely slow can be duplicated there.
+
+**Failed attempt: several duplicates.** Three successive paused peers still interrupt the service. Repeating the range whenever a prompt poll has overtaken all its attempts
+left interruptions of 0.3 to 1.1 s in 3 of the 8 seeds that reached three pauses. It would also duplicate a slow range without a bound on a link that drops packets, so it was not kept.

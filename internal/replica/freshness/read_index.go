@@ -44,7 +44,7 @@ type ReadIndex struct {
 	config Config
 	// collector is nil in an observer.
 	collector *Collector
-	// relay is used only in an observer.
+	// relay is used in an observer, and in a validator that reaches no quorum.
 	relay relay
 	// requests are neither confirmed nor expired, oldest first.
 	requests     []*sentRequest
@@ -102,15 +102,17 @@ func (r *ReadIndex) GetConfirmedTime() chain.Timestamp { return r.confirmedTime 
 // HandleMessage takes a kind from KindRequest to KindResponse. An error is the fault of peer. Call Advance afterwards.
 func (r *ReadIndex) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
 	received, err := decodeMessage(r.config.Network.Validators, encoded)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case received.kind == KindResponse:
-		r.handleResponse(peer, r.relay.unwrapResponse(peer, received))
-	case r.collector != nil:
-		return r.collector.handleMessage(now, peer, received)
-	case received.kind == KindRequest && int(peer) >= r.config.Network.Validators.Len():
+	}
+	// A validator's request is never relayed, so none can circulate.
+	if received.kind == KindRequest && int(peer) >= r.config.Network.Validators.Len() && !r.reachesQuorum() {
 		r.relay.waiting.addNonce(peer, received.nonces[0])
+	}
+	if received.kind == KindResponse {
+		r.handleResponse(peer, r.relay.unwrapResponse(peer, received))
+	} else if r.collector != nil {
+		return r.collector.handleMessage(now, peer, received)
 	}
 	return nil
 }
@@ -244,11 +246,19 @@ func (r *ReadIndex) replaceOverduePeer(now time.Duration) {
 // shouldUseOwnCollector is true in a validator that reaches a quorum. While a
 // request is overdue, the own Collector alternates with those of the peers.
 func (r *ReadIndex) shouldUseOwnCollector(now time.Duration) bool {
-	if r.collector == nil {
+	if r.collector == nil || !r.relay.waiting.isEmpty() {
 		return false
 	}
 	if len(r.requests) != 0 && now >= r.requests[0].sentAt+r.config.getInterval()+readRetryInterval {
 		return r.requests[len(r.requests)-1].peer != r.config.Self
+	}
+	return r.reachesQuorum()
+}
+
+// reachesQuorum reports whether the node is a validator that forms a quorum with its connected peers.
+func (r *ReadIndex) reachesQuorum() bool {
+	if r.collector == nil {
+		return false
 	}
 	validators := r.config.Network.Validators
 	reachedWeight := validators.Weights[r.config.Self]

@@ -217,16 +217,37 @@ func TestContinuousReadsShareOneCollectionPerInterval(t *testing.T) {
 	})
 }
 
-// newStarFixture has a pending read in an observer whose peers are connected only to validator 9.
-func newStarFixture(t *testing.T) *readFixture {
+func TestValidatorWithoutAQuorumRelaysTheReadOfItsObserver(t *testing.T) {
 	f := newReadFixture(t, 10, 10)
+	// The peers of the observer are connected only to validator 9, which reaches all.
 	f.isLinkCut = func(_, second transport.PeerID) bool { return second < 9 }
+	f.heights = slices.Repeat([]chain.Height{7}, 11)
+	f.requireSequenceAfter(2*time.Second, 0)
+	f.finalHeight = 7
+	f.requireSequenceAfter(stepDuration, 1)
+	f.requireSequenceAfter(time.Second, 1)
+	clear(f.sentCounts)
+	if f.requireSequenceAfter(time.Minute, 1); len(f.sentCounts) != 0 {
+		f.t.Errorf("the message counts without a pending read are %v, expected none", f.sentCounts)
+	}
+}
+
+// newDistantStarFixture has a pending read in an observer whose peers are connected only to validator 8.
+// That one is connected to validator 9, which reaches all further validators.
+func newDistantStarFixture(t *testing.T) *readFixture {
+	f := newReadFixture(t, 15, 15)
+	f.isLinkCut = func(first, second transport.PeerID) bool {
+		if slices.Contains([]transport.PeerID{0, 1, 2, 3}, first) {
+			return second != 8 && second != f.observer
+		}
+		return first != 9 && second != 9
+	}
 	return f
 }
 
 func TestObserverReplacesPeersUntilAQuorumResponds(t *testing.T) {
-	f, replacementCount := newStarFixture(t), 0
-	f.heights = slices.Repeat([]chain.Height{7}, 11)
+	f, replacementCount := newDistantStarFixture(t), 0
+	f.heights = slices.Repeat([]chain.Height{7}, 16)
 	f.readIndexes[f.observer].config.ReplacePeer = func(peer transport.PeerID) {
 		replacementCount++
 		f.observerPeers[slices.Index(f.observerPeers, peer)] = 9
@@ -238,12 +259,12 @@ func TestObserverReplacesPeersUntilAQuorumResponds(t *testing.T) {
 	}
 }
 
-func TestKnownIssueObserverWithoutAQuorumInTwoHopsRefusesReads(t *testing.T) {
-	f := newStarFixture(t)
+func TestKnownIssueObserverWithoutAQuorumInThreeHopsRefusesReads(t *testing.T) {
+	f := newDistantStarFixture(t)
 	for range readRequestLifetime / stepDuration {
 		f.runStep()
 	}
-	testutil.ExpectFailure(t, "statements travel at most two hops", func() error {
+	testutil.ExpectFailure(t, "statements travel at most three hops", func() error {
 		if f.confirmedSequence == 0 {
 			return errors.New("the read of a current observer is not confirmed")
 		}

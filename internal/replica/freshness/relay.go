@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// maxRelayDepth limits the observers between a reader and a validator.
+	// maxRelayDepth limits the relays between a reader and a Collector.
 	maxRelayDepth = 4
 	// maxRelayedResponses covers the responses of a Collector in collectionLifetime.
 	maxRelayedResponses = 12
 )
 
-// relay lets an observer pass on the requests of the observers that it serves, at no further cost to a validator.
+// relay lets a node that reaches no quorum pass on the requests of the observers that it serves, in one request of its own.
 //
 // The nonce of its next own request is the digest of a list with its own nonce and theirs. It adds that list to each response.
 // So a reader finds a chain of digests from its nonce to the statements, which were therefore signed after it was drawn.

@@ -158,7 +158,8 @@ type addressedSocket struct {
 
 func (s addressedSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, s.host)} }
 
-func TestKnownIssueHandshakeFloodDelaysNewClients(t *testing.T) {
+// docs/threat-model.md states this limit.
+func TestLimitHandshakeFloodDelaysNewClients(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
 	var delay time.Duration
