@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
+	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
 	"github.com/bulrush-network/bulrush/internal/rpc"
@@ -54,7 +56,7 @@ func (n *node) getRecordReader() rpc.RecordReader {
 func (n *node) runArchiveSources(ctx context.Context) error {
 	for sources := n.home.Config.Storage.ArchiveSources; len(sources) != 0; {
 		for _, source := range sources {
-			n.fillGapsFrom(ctx, source)
+			n.fillGapsFromSource(ctx, source)
 		}
 		select {
 		case <-ctx.Done():
@@ -65,12 +67,26 @@ func (n *node) runArchiveSources(ctx context.Context) error {
 	return nil
 }
 
+// fillGapsFromSource resolves source in each pass, so a running archive finds those that were added to the DNS.
+func (n *node) fillGapsFromSource(ctx context.Context, source string) {
+	if len(n.store.ListArchiveGaps()) == 0 {
+		return
+	}
+	sourceURLs, err := config.ResolveArchiveSource(ctx, source, net.DefaultResolver.LookupSRV)
+	if err != nil && ctx.Err() == nil {
+		n.logger.Warn("cannot resolve a source of the archive", "error", err)
+	}
+	for _, sourceURL := range sourceURLs {
+		n.fillGapsFrom(ctx, sourceURL)
+	}
+}
+
 func (n *node) fillGapsFrom(ctx context.Context, sourceURL string) {
 	parsed, _ := url.Parse(sourceURL) // The configuration is validated.
 	logger := n.logger.With("source", parsed.Redacted())
 	source := bulrushv1connect.NewBulrushServiceClient(archiveSourceClient, sourceURL, connect.WithCodec(convert.ResponseCodec{}),
 		connect.WithReadMaxBytes(transport.MaxMessageSize), connect.WithAcceptCompression("gzip", nil, nil))
-	config := catchup.BackfillConfig{
+	backfill := catchup.BackfillConfig{
 		Network: n.home.Network.GetLatest(), Verifier: sigverify.New(), Store: n.store, VerifyOutcomes: n.ledger.VerifyOutcomes,
 	}
 	// The timeout passes the turn to the next source. The blocks that have arrived by then are kept.
@@ -85,7 +101,7 @@ func (n *node) fillGapsFrom(ctx context.Context, sourceURL string) {
 		return catchup.RecordPage{Records: response.Msg.GetRecords(), Certificate: response.Msg.GetCertificate()}, nil
 	}
 	for _, gap := range n.store.ListArchiveGaps() {
-		storedCount, err := catchup.FillGap(config, gap, readPage)
+		storedCount, err := catchup.FillGap(backfill, gap, readPage)
 		switch {
 		case storedCount != 0:
 			logger.Info("fetched blocks from another archive", "count", storedCount, "gaps", n.store.ListMissingHeights().String())

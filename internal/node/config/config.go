@@ -78,7 +78,7 @@ type Storage struct {
 	// ArchiveFromHeight and ArchiveToHeight limit the heights that an archive keeps. 0 is no limit.
 	ArchiveFromHeight int64 `toml:"archive_from_height"`
 	ArchiveToHeight   int64 `toml:"archive_to_height"`
-	// ArchiveSources holds the API URLs of the archives from which this one fills its gaps.
+	// ArchiveSources holds the API URLs of the archives from which this one fills its gaps. See ResolveArchiveSource.
 	ArchiveSources []string `toml:"archive_sources"`
 }
 

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"net"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,7 +49,7 @@ func (c *Config) Validate() error {
 	}
 	checkKey("storage.disk_cap", validateRange(c.Storage.DiskCap, MinDiskCap, maxByteSize))
 	for _, source := range c.Storage.ArchiveSources {
-		checkKey("storage.archive_sources", validateURL(source))
+		checkKey("storage.archive_sources", validateArchiveSource(source))
 	}
 	if len(c.Storage.ArchiveSources) != 0 && !c.Storage.Archive {
 		checkKey("storage.archive_sources", errors.New("list is not empty, expected storage.archive = true"))
@@ -91,14 +90,6 @@ func validateListenAddress(address string) error {
 	}
 	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
 		return fmt.Errorf("%q has port %q, expected 0 to 65535", address, port)
-	}
-	return nil
-}
-
-func validateURL(text string) error {
-	parsed, err := url.Parse(text)
-	if err != nil || !slices.Contains([]string{"http", "https"}, parsed.Scheme) || parsed.Hostname() == "" {
-		return fmt.Errorf("URL is %q, expected http://HOST:PORT or https://HOST:PORT", text)
 	}
 	return nil
 }
