@@ -14,6 +14,15 @@ func (c *Core) SetSigner(signer chain.Signer) { c.config.Signer = signer }
 // EndSigning makes the core sign nothing more in its era, whatever SetSigner is given. Unlike Halt, it is no failure.
 func (c *Core) EndSigning() { c.hasEndedSigning = true }
 
+// AddOwnUnit accepts a unit that the caller has signed with the validator's key after EndSigning.
+func (c *Core) AddOwnUnit(candidate *dag.Candidate) error {
+	unit, err := c.graph.Add(candidate)
+	if err == nil {
+		c.noteAccepted(unit)
+	}
+	return err
+}
+
 // Halt makes the validator stop signing for good.
 func (c *Core) Halt(reason string) { c.haltCore(reason) }
 

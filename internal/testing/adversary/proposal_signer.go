@@ -35,7 +35,12 @@ func (s *proposalSigner) signNewProposals(
 		}
 		if cited := graph.GetCited(unit.Panorama, self); cited != nil && cited.ID == s.previous.ID {
 			signed := signUnits(unit, s.previous)
-			s.previous = &signed[len(signed)-1].Header
+			// The replica would take a unit that it lacks for one of another process, and sign in no later era.
+			for _, candidate := range signed {
+				if attacker.getCore().AddOwnUnit(candidate) == nil {
+					s.previous = &candidate.Header
+				}
+			}
 			attacker.sendToTargets(encodeUnits(signed...))
 		}
 	}
