@@ -95,13 +95,15 @@ func (f *latencyFlags) measureLatency(destination io.Writer) error {
 
 func (f *latencyFlags) writeLatencies(output io.Writer, result *sim.LatencyResult) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "from\tround, ms\tp50\tp90\tp99\tmax\t")
+	fmt.Fprintln(table, "from\tround, ms\tp50\tp90\tp99\tmax\tblock p50\tearly p50\tearly p99\t")
 	length := f.duration / time.Duration(f.windowCount)
 	for index := range f.windowCount {
 		start := length * time.Duration(index)
 		summary := result.SummarizeWindow(start, start+length)
 		fmt.Fprintf(table, "%s\t", start.Round(100*time.Millisecond))
-		columns := []time.Duration{summary.MeanRound, summary.P50, summary.P90, summary.P99, summary.Max}
+		columns := []time.Duration{
+			summary.MeanRound, summary.P50, summary.P90, summary.P99, summary.Max, summary.BlockWaitP50, summary.EarlyP50, summary.EarlyP99,
+		}
 		for _, duration := range columns {
 			fmt.Fprintf(table, "%d\t", duration.Milliseconds())
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
 func TestAnnouncedCollectorHasTheProofFirstAndBeforeItProposes(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAnnouncedCollectorHasTheProofFirstAndBeforeItProposes(t *testing.T) {
 	provedCount, expectedCount := 0, 0
 	scenario.script = func(r *run) {
 		isProved := map[chain.Hash]bool{}
-		r.observeSpeculation = func(block *chain.Block, collector chain.ValidatorIndex) {
+		r.observeSpeculation = func(block *chain.Block, _ *testkit.Payload, collector chain.ValidatorIndex) {
 			collectors[block.ID], blockRounds[block.ID] = collector, block.Round
 		}
 		r.observeEarlyProof = func(releaser *node, proof *chain.SummitProof) {

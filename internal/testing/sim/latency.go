@@ -28,6 +28,10 @@ type LatencySample struct {
 	SubmittedAt time.Duration
 	// Latency ends when the entry node holds a certificate or summit proof that covers the entry.
 	Latency time.Duration
+	// BlockWait ends with the proposal of the entry's block.
+	BlockWait time.Duration
+	// EarlyLatency is that of a client beside the entry node, which also asks the expected collector for the proof.
+	EarlyLatency time.Duration
 }
 
 // LatencyResult is the result of MeasureLatency.
@@ -49,6 +53,15 @@ type probe struct {
 	sampleIndex int
 	// height is that of the block with the entry, or 0 before it is executed.
 	height chain.Height
+	// proposed is the last proposed block with the entry.
+	proposed *proposedBlock
+}
+
+// proposedBlock describes a block from its first speculative execution on.
+type proposedBlock struct {
+	collector chain.ValidatorIndex
+	// provedAt is the time of the collector's early proof, or 0.
+	provedAt time.Duration
 }
 
 // latencyMeter submits entries and follows them.
@@ -60,19 +73,20 @@ type latencyMeter struct {
 	endTime    time.Duration
 	probes     []*probe
 	roundCount int
+	blocks     map[chain.Hash]*proposedBlock
 }
 
 // MeasureLatency runs scenario under a load of transferRate transfers a second, and measures for
 // duration. The entry nodes are the honest validators without a fault, so it includes no client failover.
 func MeasureLatency(scenario *Scenario, transferRate int, duration time.Duration, options Options) *LatencyResult {
 	meter := &latencyMeter{
-		result: new(LatencyResult), endTime: measurementStart + duration,
+		result: new(LatencyResult), endTime: measurementStart + duration, blocks: map[chain.Hash]*proposedBlock{},
 		entryBytes: transferRate * transferBytes / int(time.Second/probeInterval),
 	}
 	scenario.SubmitInterval, scenario.MinDuration = 0, meter.endTime+2*maxDrainTime
 	script := scenario.script
 	scenario.script = func(r *run) {
-		meter.run = r
+		meter.run, r.observeSpeculation, r.observeEarlyProof = r, meter.recordBlock, meter.recordEarlyProof
 		meter.entryNodes = slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool {
 			return !n.isHonest() || slices.ContainsFunc(scenario.Faults, func(fault Fault) bool {
 				return slices.Contains(fault.Nodes, int(n.id))
@@ -135,6 +149,26 @@ func (m *latencyMeter) submitEntry() {
 	}
 }
 
+func (m *latencyMeter) recordBlock(block *chain.Block, payload *testkit.Payload, collector chain.ValidatorIndex) {
+	if known := m.blocks[block.ID]; known != nil {
+		known.collector = collector
+		return
+	}
+	m.blocks[block.ID] = &proposedBlock{collector: collector}
+	for _, p := range m.probes {
+		if p.height == 0 && slices.Contains(payload.Entries, p.entry) {
+			sample := &m.result.Samples[p.sampleIndex]
+			p.proposed, sample.BlockWait = m.blocks[block.ID], m.run.now-measurementStart-sample.SubmittedAt
+		}
+	}
+}
+
+func (m *latencyMeter) recordEarlyProof(releaser *node, proof *chain.SummitProof) {
+	if block := m.blocks[proof.Commit.BlockID]; block != nil && block.collector == chain.ValidatorIndex(releaser.key) {
+		block.provedAt = m.run.now
+	}
+}
+
 // updateProbe records the latency so far, and reports whether it has ended.
 func (m *latencyMeter) updateProbe(p *probe) bool {
 	if p.height == 0 {
@@ -145,6 +179,11 @@ func (m *latencyMeter) updateProbe(p *probe) bool {
 	}
 	sample := &m.result.Samples[p.sampleIndex]
 	sample.Latency = m.run.now - measurementStart - sample.SubmittedAt
+	sample.EarlyLatency = sample.Latency
+	if block := p.proposed; block != nil && block.provedAt != 0 {
+		arrivalTime := block.provedAt + m.run.nodes[block.collector].getPropagationDelay(p.entryNode)
+		sample.EarlyLatency = min(sample.Latency, arrivalTime-measurementStart-sample.SubmittedAt)
+	}
 	return p.entryNode.provenHeight >= p.height
 }
 
@@ -164,17 +203,24 @@ func (m *latencyMeter) countDemotions() {
 }
 
 // LatencySummary describes the entries and rounds of one time window.
-type LatencySummary struct{ MeanRound, P50, P90, P99, Max time.Duration }
+type LatencySummary struct {
+	MeanRound, P50, P90, P99, Max time.Duration
+	// These describe LatencySample.BlockWait and LatencySample.EarlyLatency.
+	BlockWaitP50, EarlyP50, EarlyP99 time.Duration
+}
 
 // SummarizeWindow covers the entries that were submitted from start until before end. There must be at least one.
 func (r *LatencyResult) SummarizeWindow(start, end time.Duration) LatencySummary {
-	var latencies []time.Duration
+	var latencies, blockWaits, earlyLatencies []time.Duration
 	for _, sample := range r.Samples {
 		if sample.SubmittedAt >= start && sample.SubmittedAt < end {
 			latencies = append(latencies, sample.Latency)
+			blockWaits, earlyLatencies = append(blockWaits, sample.BlockWait), append(earlyLatencies, sample.EarlyLatency)
 		}
 	}
 	slices.Sort(latencies)
+	slices.Sort(blockWaits)
+	slices.Sort(earlyLatencies)
 	firstRound, _ := slices.BinarySearch(r.RoundStarts, start)
 	endRound, _ := slices.BinarySearch(r.RoundStarts, end)
 	count := len(latencies)
@@ -182,5 +228,6 @@ func (r *LatencyResult) SummarizeWindow(start, end time.Duration) LatencySummary
 		MeanRound: (end - start) / time.Duration(max(1, endRound-firstRound)),
 		P50:       latencies[count/2], P90: latencies[count*9/10],
 		P99: latencies[count*99/100], Max: latencies[count-1],
+		BlockWaitP50: blockWaits[count/2], EarlyP50: earlyLatencies[count/2], EarlyP99: earlyLatencies[count*99/100],
 	}
 }

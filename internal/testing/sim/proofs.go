@@ -24,7 +24,7 @@ type proofRecord struct {
 	observeProof func(releaser *node, proof *chain.SummitProof)
 	// These are the same for early proofs, and for any node's speculation.
 	observeEarlyProof  func(releaser *node, proof *chain.SummitProof)
-	observeSpeculation func(block *chain.Block, collector chain.ValidatorIndex)
+	observeSpeculation func(block *chain.Block, payload *testkit.Payload, collector chain.ValidatorIndex)
 }
 
 // OnSummitProof checks and records a logged proof.
@@ -52,9 +52,9 @@ func (l listener) OnEarlyProof(proof *chain.SummitProof) {
 }
 
 // OnSpeculation records the expected collector of the block's proof.
-func (l listener) OnSpeculation(block *chain.Block, _ application.Payload, collector chain.ValidatorIndex) {
+func (l listener) OnSpeculation(block *chain.Block, payload application.Payload, collector chain.ValidatorIndex) {
 	if l.run.observeSpeculation != nil {
-		l.run.observeSpeculation(block, collector)
+		l.run.observeSpeculation(block, payload.(*testkit.Payload), collector)
 	}
 }
 

@@ -86,6 +86,8 @@ type Application struct {
 	BeforeFlush func() error
 	// TrustedCount is the number of blocks that Execute has applied without the check for forged entries.
 	TrustedCount int
+	// SendsTopUps enables CollectTopUp.
+	SendsTopUps bool
 
 	network    *chain.Network
 	fileSystem storage.FS
@@ -99,9 +101,10 @@ type Application struct {
 	// speculated is the chain of speculatively executed blocks above commit.
 	speculated []speculatedBlock
 
-	accepted  []string
-	holds     holdState
-	forwarded map[transport.PeerID][]string
+	// uncollected are the accepted entries since the last batch or top-up.
+	accepted, uncollected []string
+	holds                 holdState
+	forwarded             map[transport.PeerID][]string
 
 	snapshotMutex sync.Mutex
 	snapshots     []*snapshot

@@ -14,7 +14,7 @@ import (
 // Submit accepts an entry from a client and holds it until it is executed.
 func (a *Application) Submit(entry string) {
 	if !a.IsExecuted(entry) && !slices.Contains(a.accepted, entry) {
-		a.accepted = append(a.accepted, entry)
+		a.accepted, a.uncollected = append(a.accepted, entry), append(a.uncollected, entry)
 	}
 }
 
@@ -25,12 +25,19 @@ const maxForwardBytes = 640 << 10
 func (a *Application) CollectForward(unexecuted []application.Payload) []byte {
 	a.removeExecuted()
 	batch := a.selectEntries(a.listUnheld(), unexecuted, min(int(a.network.Parameters.MaxPayloadBytes), maxForwardBytes))
-	a.holds.lastBatch = batch.Entries
+	a.holds.lastBatch, a.uncollected = batch.Entries, nil
 	return batch.encoded
 }
 
-// CollectTopUp implements application.Pool. This pool sends no top-ups.
-func (a *Application) CollectTopUp() []byte { return nil }
+// CollectTopUp implements application.Pool.
+func (a *Application) CollectTopUp() []byte {
+	if !a.SendsTopUps {
+		return nil
+	}
+	batch := a.selectEntries(slices.DeleteFunc(a.uncollected, a.IsExecuted), nil, min(int(a.network.Parameters.MaxPayloadBytes), maxForwardBytes))
+	a.uncollected = nil
+	return batch.encoded
+}
 
 // HandleTopUp implements application.Pool.
 func (a *Application) HandleTopUp(peer transport.PeerID, encoded []byte) error {
