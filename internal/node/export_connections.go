@@ -21,5 +21,6 @@ func (offlineConnections) ReplacePeer(transport.PeerID) {}
 func (offlineConnections) MeasureRoundTrip(transport.PeerID) (time.Duration, bool) {
 	return 0, false
 }
+func (offlineConnections) GetInitialWindowBytes(transport.PeerID) int      { return 0 }
 func (offlineConnections) GetConnectionGeneration(transport.PeerID) uint64 { return 0 }
 func (offlineConnections) GetConnectionKey(transport.PeerID) []byte        { return nil }

@@ -68,7 +68,7 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, failureRat
 		}
 	}
 	relays = r.relayScores.RemoveWorst(relays)
-	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), r.config.UplinkBytesPerSecond, failureRate)
+	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), r.config.UplinkBytesPerSecond, failureRate, r.distances.path)
 	if !isCoded {
 		for _, peer := range peers {
 			r.sendEncoded(peer, encoded)
@@ -88,8 +88,8 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, failureRat
 		r.recordFailure(fmt.Errorf("encode a broadcast of round %d: %w", key.Round, err))
 		return
 	}
-	for index, relay := range relays {
-		r.sendRoundMessage(shards[index%len(shards)], relay)
+	for _, index := range r.distances.topology.OrderByPath(r.self, nextLeader, relays) {
+		r.sendRoundMessage(shards[index%len(shards)], relays[index])
 	}
 }
 

@@ -83,7 +83,7 @@ func TestOversizedShardIsNotRelayed(t *testing.T) {
 func TestRelayBudgetCoversTheLargestProposalAndIsRenewed(t *testing.T) {
 	f := newRelayFixture(t)
 	size := int(f.config.Network.Parameters.MaxPayloadBytes) + 700<<10
-	shape, _ := broadcast.ChooseShape(size, relayValidatorCount-1, relayValidatorCount-2, 60<<20, usualFailureRate)
+	shape, _ := broadcast.ChooseShape(size, relayValidatorCount-1, relayValidatorCount-2, 60<<20, usualFailureRate, broadcast.Path{})
 	for index, step := range []struct {
 		now       time.Duration
 		isRelayed bool

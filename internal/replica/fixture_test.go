@@ -45,11 +45,13 @@ func (*testHost) GetUnsentBytes(transport.PeerID) int          { return 0 }
 func (*testHost) IsConnected(transport.PeerID) bool { return true }
 func (*testHost) BanPeer(transport.PeerID)          {}
 
-func (h *testHost) SetIdentity(own transport.Identity)                    { h.identity = own }
-func (*testHost) SetNetwork(*chain.Network)                               {}
-func (*testHost) SetLeaseHolders([]transport.Identity)                    {}
-func (*testHost) IsStandbyAt(transport.PeerID) bool                       { return false }
-func (*testHost) ReplacePeer(transport.PeerID)                            {}
+func (h *testHost) SetIdentity(own transport.Identity)       { h.identity = own }
+func (*testHost) SetNetwork(*chain.Network)                  {}
+func (*testHost) SetLeaseHolders([]transport.Identity)       {}
+func (*testHost) IsStandbyAt(transport.PeerID) bool          { return false }
+func (*testHost) ReplacePeer(transport.PeerID)               {}
+func (*testHost) GetInitialWindowBytes(transport.PeerID) int { return 0 }
+
 func (*testHost) MeasureRoundTrip(transport.PeerID) (time.Duration, bool) { return 0, false }
 func (h *testHost) GetConnectionGeneration(transport.PeerID) uint64       { return h.generation }
 func (*testHost) GetConnectionKey(transport.PeerID) []byte                { return nil }

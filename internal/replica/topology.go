@@ -27,6 +27,8 @@ type topologyState struct {
 	nextMeasurementTime time.Duration
 	// medianRoundTrip covers the peers with a measurement.
 	medianRoundTrip time.Duration
+	// path is zero while the peers are all near.
+	path broadcast.Path
 	// nextAnnouncementTimes is indexed by validator.
 	nextAnnouncementTimes []time.Duration
 }
@@ -45,19 +47,23 @@ func (r *Replica) measureDistances() {
 	r.distances.nextMeasurementTime = r.now + distanceMeasurementInterval
 	distances := make(broadcast.Distances, r.validators.Len())
 	var roundTrips []time.Duration
+	var windows []int
 	for index := range distances {
 		distances[index] = broadcast.UnknownDistance
 		if roundTrip, isKnown := r.config.Connections.MeasureRoundTrip(transport.PeerID(index)); isKnown {
 			distances[index], roundTrips = broadcast.ToDistance(roundTrip), append(roundTrips, roundTrip)
+			windows = append(windows, r.config.Connections.GetInitialWindowBytes(transport.PeerID(index)))
 		}
 	}
 	if slices.Sort(roundTrips); len(roundTrips) != 0 {
 		r.distances.medianRoundTrip = roundTrips[len(roundTrips)/2]
 	}
-	if distances.IsLocal() {
-		distances = nil
+	r.distances.topology[r.self], r.distances.path = nil, broadcast.Path{}
+	if !distances.IsLocal() {
+		slices.Sort(windows)
+		r.distances.topology[r.self] = distances
+		r.distances.path = broadcast.Path{RoundTrip: r.distances.medianRoundTrip, InitialWindowBytes: windows[len(windows)/2]}
 	}
-	r.distances.topology[r.self] = distances
 }
 
 func (h host) GetRoundTrip() time.Duration { return h.distances.medianRoundTrip }

@@ -17,3 +17,6 @@ func (m *Mesh) MeasureRoundTrip(peer transport.PeerID) (roundTrip time.Duration,
 	}
 	return sample.end - sample.start, true
 }
+
+// GetInitialWindowBytes implements transport.Connections. It assumes ten segments at an MTU of 1,500.
+func (*Mesh) GetInitialWindowBytes(transport.PeerID) int { return 10 * 1448 }

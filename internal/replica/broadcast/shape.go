@@ -1,6 +1,10 @@
 package broadcast
 
-import "math"
+import (
+	"math"
+	"math/bits"
+	"time"
+)
 
 const (
 	// A machine handles messagesPerSecond small messages, and one costs as much CPU time as maxMessageCostBytes.
@@ -19,6 +23,8 @@ const (
 	minCandidateCount = 6
 	// maxDirectBytes is the most that a leader sends in total without relays.
 	maxDirectBytes = 384 << 10
+	// detourPercent is the mean detour through a relay, in percent of a round trip, if a receiver has no choice of relays.
+	detourPercent = 50
 )
 
 // Shape is the Reed-Solomon code of one broadcast. Each shard has GroupCount relays, which share the receivers.
@@ -27,10 +33,38 @@ type Shape struct{ DataShards, TotalShards, GroupCount int }
 // CountRelays returns the number of relays that s needs.
 func (s Shape) CountRelays() int { return s.TotalShards * s.GroupCount }
 
+// computeAssignedShardSize returns the size of a shard of size bytes, with the groups of Topology.AssignReceivers.
+func (s Shape) computeAssignedShardSize(size, validatorCount int) int {
+	return getBodyOffset(s.TotalShards, s.CountRelays()) + s.TotalShards*validatorCount + getBodySize(size, s.DataShards)
+}
+
+// Path describes the usual connection between distant validators. It is zero for near ones.
+type Path struct {
+	RoundTrip time.Duration
+	// InitialWindowBytes is what a connection sends without waiting for an acknowledgment. A leader and
+	// its relays use each connection rarely, so its window never stays larger (journal/decisions/distance.md).
+	InitialWindowBytes int
+}
+
+// CountExtraRoundTrips returns the round trips that slow start adds to a message of size bytes.
+func CountExtraRoundTrips(size, initialWindowBytes int) int {
+	if initialWindowBytes == 0 {
+		return 0
+	}
+	return bits.Len(uint((size+initialWindowBytes-1)/initialWindowBytes)) - 1
+}
+
+// estimateDelay returns the time that slow start and detours add to a broadcast of size bytes.
+func (p Path) estimateDelay(shape Shape, size, validatorCount int) time.Duration {
+	shardSize := shape.computeAssignedShardSize(size, validatorCount)
+	detour := p.RoundTrip * detourPercent / 100 / time.Duration(shape.GroupCount)
+	return p.RoundTrip*time.Duration(CountExtraRoundTrips(shardSize, p.InitialWindowBytes)) + detour
+}
+
 // ChooseShape returns the shape that spreads size bytes soonest among those with which a receiver
 // fails to decode with a probability of at most maxFailureRate. It returns false if the leader
 // should send directly. journal/decisions/dissemination.md has the cost model.
-func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, maxFailureRate float64) (best Shape, isCoded bool) {
+func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, maxFailureRate float64, path Path) (best Shape, isCoded bool) {
 	if size*receiverCount <= maxDirectBytes || candidateCount < minCandidateCount {
 		return Shape{}, false
 	}
@@ -46,8 +80,10 @@ func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, 
 			if size/dataShards > maxDatagramBodyBytes && size <= maxDatagramCount*maxDatagramBodyBytes {
 				shardCost += messageCostBytes
 			}
-			if cost := messageCount * shardCost; cost < bestCost {
-				best, bestCost = Shape{dataShards, totalShards, groupCount}, cost
+			shape := Shape{dataShards, totalShards, groupCount}
+			delayCost := int(path.estimateDelay(shape, size, receiverCount+1).Seconds() * float64(messagesPerSecond*messageCostBytes))
+			if cost := messageCount*shardCost + delayCost; cost < bestCost {
+				best, bestCost = shape, cost
 			}
 		}
 	}

@@ -85,3 +85,19 @@ func (t Topology) AssignReceivers(leader chain.ValidatorIndex, relays []chain.Va
 	}
 	return receiverGroups
 }
+
+// OrderByPath returns the indexes of validators, first those on the longest paths from leader to nextLeader.
+// The round waits for those, so they should not also wait for the leader's other messages.
+func (t Topology) OrderByPath(leader, nextLeader chain.ValidatorIndex, validators []chain.ValidatorIndex) []int {
+	indexes := make([]int, len(validators))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	if t[leader] != nil {
+		getLength := func(index int) int {
+			return t[leader].getDistance(validators[index]) + t[nextLeader].getDistance(validators[index])
+		}
+		slices.SortStableFunc(indexes, func(first, second int) int { return cmp.Compare(getLength(second), getLength(first)) })
+	}
+	return indexes
+}

@@ -54,3 +54,12 @@ func TestNearestRelayGetsABoundedShare(t *testing.T) {
 		t.Errorf("the other relay has %d of 70 receivers, expected 17", len(otherRelays))
 	}
 }
+
+func TestRelaysOnTheLongestPathsComeFirst(t *testing.T) {
+	topology, relays := Topology{{0, 0, 10, 50, 20}, {0, 0, 10, 5, 60}, nil, nil, nil}, []chain.ValidatorIndex{2, 3, 4}
+	for leaders, expected := range map[[2]chain.ValidatorIndex][]int{{0, 1}: {2, 1, 0}, {0, 2}: {1, 2, 0}, {2, 1}: {0, 1, 2}} {
+		if order := topology.OrderByPath(leaders[0], leaders[1], relays); !slices.Equal(order, expected) {
+			t.Errorf("leaders %v give the order %v, expected %v", leaders, order, expected)
+		}
+	}
+}

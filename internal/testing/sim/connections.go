@@ -167,6 +167,11 @@ func (n *node) getPropagationDelay(receiver *node) time.Duration {
 	return delay
 }
 
+// GetInitialWindowBytes implements transport.Connections.
+func (e endpoint) GetInitialWindowBytes(transport.PeerID) int {
+	return e.run.scenario.InitialWindowBytes
+}
+
 // GetConnectionGeneration implements transport.Connections.
 func (e endpoint) GetConnectionGeneration(peer transport.PeerID) uint64 {
 	return uint64(e.findLink(peer).connectionID)

@@ -44,14 +44,15 @@ var latencyScenarios = map[string]func(*scenarioBuilder){
 		b.assignSites([][]int{{}, {60}, {70, 110}, {80, 100, 110}})
 		b.addHostileMix()
 	},
-	"worldwide": func(b *scenarioBuilder) {
-		b.assignSites([][]int{
-			{}, {65}, {115, 175}, {70, 120, 175}, {90, 145, 205, 25}, {190, 220, 300, 125, 120},
-			{150, 100, 260, 205, 225, 130}, {200, 140, 310, 255, 250, 150, 105},
-		})
-		b.addHostileMix()
+	"worldwide": (*scenarioBuilder).addWorldwideMix,
+	"worldwide-mtu-1500": func(b *scenarioBuilder) {
+		b.addWorldwideMix()
+		b.InitialWindowBytes = internetWindowBytes
 	},
 }
+
+// These are TCP's initial windows at the testbed's MTU of 60,000 and at one of 1,500.
+const testbedWindowBytes, internetWindowBytes = 56 << 10, 10 * 1448
 
 var slowLeaderBehaviors = []string{"slow_excluding_leader", "late_confirmations", "bare_quorum_leader"}
 
@@ -131,6 +132,14 @@ func (b *scenarioBuilder) addHostileMix() {
 	b.addFault(FaultDelay, 5, 0, b.duration)
 }
 
+func (b *scenarioBuilder) addWorldwideMix() {
+	b.assignSites([][]int{
+		{}, {65}, {115, 175}, {70, 120, 175}, {90, 145, 205, 25}, {190, 220, 300, 125, 120},
+		{150, 100, 260, 205, 225, 130}, {200, 140, 310, 255, 250, 150, 105},
+	})
+	b.addHostileMix()
+}
+
 // addOutage has its onsets at the starts of the second and the fourth of six windows, and the return at that of the
 // last.
 func (b *scenarioBuilder) addOutage() {
@@ -142,7 +151,7 @@ func (b *scenarioBuilder) addOutage() {
 // assignSites spreads the validators over sites. Row i has the round trips, in milliseconds,
 // between site i and the sites before it.
 func (b *scenarioBuilder) assignSites(roundTrips [][]int) {
-	b.SiteDelays = make([][]time.Duration, len(roundTrips))
+	b.SiteDelays, b.InitialWindowBytes, b.SendsTopUps = make([][]time.Duration, len(roundTrips)), testbedWindowBytes, true
 	for site, row := range roundTrips {
 		b.SiteDelays[site] = make([]time.Duration, len(roundTrips))
 		for other, milliseconds := range row {

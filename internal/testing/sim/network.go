@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/floodguard"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 )
 
 const (
@@ -82,6 +83,9 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	start := max(e.getCompletionTime()+e.sendDelay, e.uplinkFreeAt[transport.LaneLive], e.uplinkFreeAt[lane])
 	e.uplinkFreeAt[lane] = start + time.Duration(int64(len(message)+framingBytes)*int64(time.Second)/e.spec.Bandwidth)
 	delay := e.getPropagationDelay(receiver) + run.drawDuration(run.scenario.Jitter)
+	if lane == transport.LaneLive {
+		delay += 2 * e.getPropagationDelay(receiver) * time.Duration(broadcast.CountExtraRoundTrips(len(message), run.scenario.InitialWindowBytes))
+	}
 	if extra := e.extraDelay + receiver.extraDelay; extra > 0 {
 		delay += extra/2 + run.drawDuration(extra/2)
 		e.delayedCount++

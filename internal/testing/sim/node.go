@@ -157,6 +157,7 @@ func (n *node) openComponents() (err error) {
 	if n.application, err = testkit.OpenApplication(network, n.disk, ledgerDirectory); err != nil {
 		return err
 	}
+	n.application.SendsTopUps = n.run.scenario.SendsTopUps
 	var behavior Behavior = honestBehavior{}
 	if !n.isHonest() && n.isValidator() {
 		behavior = n.spec.NewBehavior(Environment{

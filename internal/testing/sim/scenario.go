@@ -23,7 +23,11 @@ type Scenario struct {
 	Jitter time.Duration
 	// SiteDelays, if set, has the one-way delay between each two values of NodeSpec.Site.
 	SiteDelays [][]time.Duration
-	Costs      Costs
+	// InitialWindowBytes, unless it is 0, makes a larger live message take the round trips of TCP's slow start.
+	InitialWindowBytes int
+	// SendsTopUps is that of testkit.Application.
+	SendsTopUps bool
+	Costs       Costs
 	// PayloadScale is that of replica.StreamingConfig.
 	PayloadScale int
 	// Burst applies to the load of MeasureLatency.
