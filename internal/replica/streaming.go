@@ -27,8 +27,8 @@ const (
 	// which it saves less than the rounds of its lead. It ends below streamingEndPercent of that.
 	minStreamedBytes, minStreamedRate = 112 << 10, 2 << 20
 	streamingEndPercent               = 55
-	// loadDecayRounds is the time constant with which the load falls. It rises at once.
-	loadDecayRounds = 8
+	// These are the time constants of the load. It falls slowly, because streaming begins with two small blocks.
+	loadRiseRounds, loadDecayRounds = 2, 8
 )
 
 // StreamingConfig has what the decision to stream depends on, beside the load.
@@ -42,7 +42,7 @@ type StreamingConfig struct {
 
 type streamingState struct {
 	isActive bool
-	// blockBytes is the decaying maximum of the median payload size.
+	// blockBytes is a moving average of the median payload size.
 	blockBytes int
 	era        chain.Era
 	round      chain.Round
@@ -69,7 +69,8 @@ func (r *Replica) updateStreaming() {
 	if !isKnown {
 		return
 	}
-	state.blockBytes = max(r.scalePayloadSize(size), state.blockBytes-state.blockBytes/loadDecayRounds)
+	change := r.scalePayloadSize(size) - state.blockBytes
+	state.blockBytes += max(change/loadRiseRounds, change/loadDecayRounds)
 	minBytes := max(minStreamedBytes, int(minStreamedRate*r.estimator.GetEstimate()/time.Second))
 	if state.isActive {
 		minBytes = minBytes * streamingEndPercent / 100
