@@ -41,7 +41,7 @@ type provedState struct {
 
 // proveState verifies an account proof that source has given for the commit at height.
 func (c *Client) proveState(ctx context.Context, source *node, address Address, height Height, encoded []byte) (provedState, error) {
-	proved, err := c.proveCommitWithRetries(ctx, max(height, 1), DefaultThreshold, source)
+	proved, err := c.proveCommit(ctx, max(height, 1), DefaultThreshold, source, nil)
 	if err != nil {
 		return provedState{}, err
 	}
@@ -77,7 +77,7 @@ func (c *Client) HasAccounts(ctx context.Context, addresses []Address) ([]bool, 
 	request := &bulrushv1.FindAccountsRequest{Addresses: convert.EncodeList(addresses, func(address *Address) string { return address.String() }), WithProof: !c.skipProofs}
 	policy := queryPolicy{preferred: new(atomic.Pointer[node]), hedgeDelay: defaultStragglerTimeout}
 	exists, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) ([]bool, error) {
-		response, err := callMethod(ctx, target.getService().FindAccounts, request)
+		response, err := callMethod(ctx, target, service.FindAccounts, request)
 		exists := make([]bool, len(addresses))
 		for index := 0; index < min(len(addresses), len(response.GetAccounts())) && err == nil; index++ {
 			account := response.GetAccounts()[index]
@@ -131,7 +131,7 @@ func (c *Client) GetActivationNonce(ctx context.Context, address Address) (uint6
 func (c *Client) findEnclosingStates(ctx context.Context, address Address, height Height, needsEarlier bool) (earlier, later provedState, _ error) {
 	request := &bulrushv1.GetAccountProofsRequest{Address: address.String(), Height: uint64(height)}
 	states, err := queryArchives(ctx, c, func(ctx context.Context, target *node) (states [2]provedState, _ error) {
-		response, err := callMethod(ctx, target.getService().GetAccountProofs, request)
+		response, err := callMethod(ctx, target, service.GetAccountProofs, request)
 		for index, message := range []*bulrushv1.AccountProof{response.GetEarlier(), response.GetLater()} {
 			if err == nil && (message != nil || index == 1) {
 				states[index], err = c.proveState(ctx, target, address, Height(message.GetCommitHeight()), message.GetProof())

@@ -118,7 +118,7 @@ func (c *Client) waitForRecentTime(ctx context.Context, target *node) (Timestamp
 	latest := first
 	for err == nil && latest <= first && !c.chainClock.agreesWithLocalClock(latest) {
 		// A node without a quorum fails this call with the reason.
-		_, err = callMethod(ctx, target.getService().GetAccount, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true})
+		_, err = callMethod(ctx, target, service.GetAccount, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true})
 		if err = cmp.Or(err, waitForDuration(ctx, blockPollInterval)); err == nil {
 			latest, err = c.fetchBlockTime(ctx, target)
 		}
@@ -127,7 +127,7 @@ func (c *Client) waitForRecentTime(ctx context.Context, target *node) (Timestamp
 }
 
 func (c *Client) fetchBlockTime(ctx context.Context, target *node) (Timestamp, error) {
-	response, err := callMethod(ctx, target.getService().GetTransferParameters, &bulrushv1.GetTransferParametersRequest{WithProof: !c.skipProofs})
+	response, err := callMethod(ctx, target, service.GetTransferParameters, &bulrushv1.GetTransferParametersRequest{WithProof: !c.skipProofs})
 	if err != nil {
 		return 0, err
 	}

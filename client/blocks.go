@@ -145,7 +145,7 @@ func queryStream[T any](ctx context.Context, c *Client, policy queryPolicy, call
 
 // fetchPage returns at least one unverified block.
 func fetchPage(ctx context.Context, target *node, blocks BlockRange) ([]*api.Block, error) {
-	response, err := callMethod(ctx, target.getService().ReadBlocks, &bulrushv1.ReadBlocksRequest{
+	response, err := callMethod(ctx, target, service.ReadBlocks, &bulrushv1.ReadBlocksRequest{
 		WaitMs: convert.ToMilliseconds(blockWaitTime), OmitFinalHeight: true,
 		Range: &bulrushv1.BlockRange{
 			FromHeight: uint64(blocks.From), ToHeight: uint64(blocks.To), ThresholdPercent: uint32(blocks.Threshold),

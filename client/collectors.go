@@ -55,7 +55,7 @@ func (s *submitter) searchValidators() {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(s.client.lifetime, defaultStragglerTimeout)
 			defer cancel()
-			if status, _ := callMethod(ctx, target.getService().GetStatus, &bulrushv1.GetStatusRequest{}); status.GetIsValidator() {
+			if status, _ := callMethod(ctx, target, service.GetStatus, &bulrushv1.GetStatusRequest{}); status.GetIsValidator() {
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				s.recordValidatorIndex(target, status.GetValidatorIndex())

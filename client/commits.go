@@ -12,17 +12,16 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
 const (
 	// slotCount is the number of recent commits, and of anchors, in a commitCache: about 10 MiB each.
-	slotCount = 2 * api.MaxCommitChainLength
-	// certificateSourceCount is the number of nodes that are queried for a certificate at once.
-	certificateSourceCount = 2
-	certificateHedgeDelay  = 300 * time.Millisecond
-	certificateRetryDelay  = time.Second
-	certificateRetryCount  = 3
+	slotCount             = 2 * api.MaxCommitChainLength
+	certificateHedgeDelay = 300 * time.Millisecond
+	certificateRetryDelay = time.Second
+	certificateRetryCount = 3
 )
 
 // errNoCertificate marks the failure of a certificate query, for which the node that reported the height is not at fault.
@@ -71,16 +70,25 @@ func (c *commitCache) addCommits(commits []chain.Commit, threshold Percent) (fir
 	return first
 }
 
-// proveCommit returns the commit at height, waiting for its proof if needed. claimant
-// reported that height as final. leader, which may be nil, is expected to have the proof first.
+// proveCommit returns the commit at height, waiting for its proof if needed. claimant has reported that
+// height as final, and leader is expected to have the proof first. Either may be nil. At least two nodes are called at once.
 func (c *Client) proveCommit(ctx context.Context, height Height, threshold Percent, claimant, leader *node) (*provedCommit, error) {
 	if proved := c.commits.findCommit(height, threshold); proved != nil {
 		return proved, nil
 	}
-	policy := queryPolicy{preferred: new(atomic.Pointer[node]), additional: leader, count: certificateSourceCount, hedgeDelay: certificateHedgeDelay, skipsConfirmation: true}
-	policy.preferred.Store(claimant)
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), pinned: claimant, hedgeDelay: certificateHedgeDelay, skipsConfirmation: true}
+	if policy.preferred.Store(leader); leader != nil || claimant == nil {
+		policy.count = 2
+	}
 	proved, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*provedCommit, error) {
-		return c.fetchCommit(ctx, target, height, threshold)
+		// The claimant may be the only node with the proof, and without that a read can return a lower height.
+		for retryCount := 0; ; retryCount++ {
+			proved, err := c.fetchCommit(ctx, target, height, threshold)
+			isTransient := err != nil && !errors.Is(err, ErrInvalid) && !errors.As(convert.DecodeError(err), new(*PrunedError))
+			if !isTransient || target != claimant || retryCount == certificateRetryCount || waitForDuration(ctx, certificateRetryDelay) != nil {
+				return proved, err
+			}
+		}
 	})
 	if errors.Is(err, ErrNotFound) {
 		// A caller must not mistake a missing certificate for a missing transfer.
@@ -88,32 +96,6 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w for height %d: %w", errNoCertificate, height, err)
-	}
-	return proved, nil
-}
-
-// proveCommitWithRetries is proveCommit for a caller that falls back to a lower height. claimant may be
-// the only node with the proof, and proveCommit calls it at most once and may cancel that call.
-func (c *Client) proveCommitWithRetries(ctx context.Context, height Height, threshold Percent, claimant *node) (*provedCommit, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(c.lifetime, cancel)()
-	retried := make(chan *provedCommit, 1)
-	go func() {
-		defer close(retried)
-		for attempt := 0; attempt < certificateRetryCount && waitForDuration(ctx, certificateRetryDelay) == nil; attempt++ {
-			if proved, err := c.fetchCommit(ctx, claimant, height, threshold); err == nil {
-				retried <- proved
-				cancel()
-				return
-			}
-		}
-	}()
-	proved, err := c.proveCommit(ctx, height, threshold, claimant, nil)
-	if err != nil {
-		if proved = <-retried; proved == nil {
-			return nil, err
-		}
 	}
 	return proved, nil
 }
@@ -153,14 +135,13 @@ func (p *provedCommit) verifyResult(network *chain.Network, result *api.Result) 
 		api.Position{Height: result.Height, Index: result.Index}, result.Inclusion.Path)
 }
 
-// proveResult applies verifyResult to a final result that source reported, unless proofs are skipped.
-func (c *Client) proveResult(ctx context.Context, result *api.Result, threshold Percent, source *node) error {
-	if c.skipProofs || result.Status != api.StatusFinal {
-		return nil
+// proveResult applies verifyResult to a final result that source has reported, unless proofs are skipped.
+func (c *Client) proveResult(ctx context.Context, result *api.Result, threshold Percent, source *node) (_ Result, err error) {
+	if !c.skipProofs {
+		var proved *provedCommit
+		if proved, err = c.proveCommit(ctx, result.Height, threshold, source, nil); err == nil {
+			err = proved.verifyResult(c.getLatestNetwork(), result)
+		}
 	}
-	proved, err := c.proveCommit(ctx, result.Height, threshold, source, nil)
-	if err != nil {
-		return err
-	}
-	return proved.verifyResult(c.getLatestNetwork(), result)
+	return exportResult(result, source), err
 }

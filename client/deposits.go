@@ -147,7 +147,7 @@ func (r *depositReader) readBlocks(ctx context.Context) error {
 }
 
 func (r *depositReader) requestSelection(ctx context.Context, target *node, withPath bool) (*bulrushv1.ReadDepositsResponse, error) {
-	return callMethod(ctx, target.getService().ReadDeposits, &bulrushv1.ReadDepositsRequest{
+	return callMethod(ctx, target, service.ReadDeposits, &bulrushv1.ReadDepositsRequest{
 		Addresses: convert.EncodeList(r.addresses, func(address *Address) string { return address.String() }), From: convert.EncodePosition(&r.next),
 		ThresholdPercent: uint32(r.threshold), WaitMs: convert.ToMilliseconds(depositWaitTime), WithPath: withPath,
 	})

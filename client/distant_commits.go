@@ -27,7 +27,7 @@ func requestCommitChain(ctx context.Context, target *node, height Height, thresh
 	// The proof is more than one step above the previous probe, so no probe passes it.
 	for probed := height; ; probed += api.MaxCommitChainLength {
 		request := &bulrushv1.GetCommitChainRequest{Height: uint64(probed), ThresholdPercent: uint32(threshold), AcceptSummitProof: acceptsSummit}
-		response, err := callMethod(ctx, target.getService().GetCommitChain, request)
+		response, err := callMethod(ctx, target, service.GetCommitChain, request)
 		// The method waits if no proof exists yet, so this code means that it is too distant.
 		if connect.CodeOf(err) == connect.CodeNotFound && probed-height < maxProbeCount*api.MaxCommitChainLength {
 			continue

@@ -219,7 +219,7 @@ func (c *Client) fetchTransitions(ctx context.Context, source *node, firstEpoch 
 		history, firstEpoch = membership.NewVerifierHistory(c.network, anchor, c.verifier), 1
 	}
 	for isComplete := false; !isComplete; {
-		response, err := callMethod(ctx, source.getService().ListTransitions, &bulrushv1.ListTransitionsRequest{FirstEpoch: uint32(firstEpoch)})
+		response, err := callMethod(ctx, source, service.ListTransitions, &bulrushv1.ListTransitionsRequest{FirstEpoch: uint32(firstEpoch)})
 		if err != nil {
 			return err
 		}

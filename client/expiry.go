@@ -93,7 +93,7 @@ func (c *Client) fetchAbsences(ctx context.Context, target *node, transfers []*T
 	for _, expired := range transfers {
 		request.Transfers = append(request.Transfers, &bulrushv1.ExpiryQuery{Id: expired.ComputeID(c.network.ChainID).String(), ExpiresAt: expired.ExpiresAt})
 	}
-	response, err := callMethod(ctx, target.getService().GetExpiryProofs, request)
+	response, err := callMethod(ctx, target, service.GetExpiryProofs, request)
 	if err != nil {
 		return nil, err
 	}

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -58,16 +60,11 @@ func excludesGrant(err error) bool {
 	coded, isCoded := errors.AsType[*connect.Error](err)
 	if !isCoded || !connect.IsWireError(err) {
 		return false
-	}
-	switch coded.Code() {
-	case connect.CodeFailedPrecondition, connect.CodeInvalidArgument, connect.CodeResourceExhausted, connect.CodeUnimplemented:
-		return true
-	case connect.CodeUnavailable:
+	} else if coded.Code() == connect.CodeUnavailable {
 		// A shutdown or a proxy yields this code with another message.
 		return strings.Contains(coded.Message(), new(api.UnavailableError).Error())
-	default:
-		return false
 	}
+	return slices.Contains([]connect.Code{connect.CodeFailedPrecondition, connect.CodeInvalidArgument, connect.CodeResourceExhausted, connect.CodeUnimplemented}, coded.Code())
 }
 
 func (c *Client) requestGrant(ctx context.Context, target *node, recipient Address) (faucetGrant, error) {
@@ -75,11 +72,11 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 	probeContext, cancel := context.WithTimeout(ctx, faucetProbeTimeout)
 	defer cancel()
 	if len(c.nodes.nodes) > 1 {
-		if _, err := callMethod(probeContext, target.getService().GetStatus, &bulrushv1.GetStatusRequest{}); err != nil {
+		if _, err := callMethod(probeContext, target, service.GetStatus, &bulrushv1.GetStatusRequest{}); err != nil {
 			return faucetGrant{}, err
 		}
 	}
-	response, err := callMethod(ctx, target.getService().RequestFunds, &bulrushv1.RequestFundsRequest{Address: types.FormatAddress(c.network.ChainID, recipient)})
+	response, err := callMethod(ctx, target, service.RequestFunds, &bulrushv1.RequestFundsRequest{Address: types.FormatAddress(c.network.ChainID, recipient)})
 	if err != nil && len(c.nodes.nodes) > 1 && !excludesGrant(err) && ctx.Err() == nil {
 		// The faucet may have paid before the failure, so no other one must be called.
 		result := buildResult(StatusUnknown, ReasonUnreachable, target)
@@ -89,24 +86,18 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 		return faucetGrant{}, err
 	}
 	claim, err := convert.DecodeResult(response.GetResult())
-	if err != nil {
-		return faucetGrant{}, markMalformed(err)
-	}
-	if claim.Status == api.StatusRefused && !claim.Reason.IsRetryable() {
+	switch {
+	case err != nil:
+	case claim.Status == api.StatusRefused && !claim.Reason.IsRetryable():
 		claim.Status = api.StatusUnknown // Only a submission verifies such a refusal.
-	}
-	if claim.Status == api.StatusExpired {
+	case claim.Status == api.StatusExpired:
 		claim.Status, claim.Reason = api.StatusUnknown, api.ReasonTimeout // The expiry has no proof.
+	case claim.Status == api.StatusFinal:
+		signed, err := convert.DecodeTransfer(response.GetTransfer())
+		signed.Recipient = recipient
+		claim.ID = signed.ComputeID(c.network.ChainID)
+		result, proofErr := c.proveResult(ctx, &claim, DefaultThreshold, target)
+		return faucetGrant{signed.Amount, result}, cmp.Or(markMalformed(err), proofErr)
 	}
-	if claim.Status != api.StatusFinal {
-		return faucetGrant{response.GetTransfer().GetAmount(), exportResult(&claim, target)}, nil
-	}
-	signed, err := convert.DecodeTransfer(response.GetTransfer())
-	if err != nil {
-		return faucetGrant{}, markMalformed(err)
-	}
-	signed.Recipient = recipient
-	claim.ID = signed.ComputeID(c.network.ChainID)
-	err = c.proveResult(ctx, &claim, DefaultThreshold, target)
-	return faucetGrant{signed.Amount, exportResult(&claim, target)}, err
+	return faucetGrant{response.GetTransfer().GetAmount(), exportResult(&claim, target)}, markMalformed(err)
 }

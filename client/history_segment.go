@@ -109,7 +109,7 @@ func (r *segmentReader) mergePartialEntries(entries []api.HistoryEntry) []api.Hi
 
 // fetchEntries returns the entries that a count includes, and the start of the next page.
 func (r *segmentReader) fetchEntries(ctx context.Context, target *node, from api.Position) (entries []api.HistoryEntry, next *api.Position, _ error) {
-	response, err := callMethod(ctx, target.getService().ListAccountTransfers, &bulrushv1.ListAccountTransfersRequest{
+	response, err := callMethod(ctx, target, service.ListAccountTransfers, &bulrushv1.ListAccountTransfersRequest{
 		Address: r.address.String(), From: convert.EncodePosition(&from), ToHeight: uint64(r.later.Height),
 		Limit: api.MaxHistoryLimit, WithPath: true, ThresholdPercent: uint32(DefaultThreshold),
 	})
@@ -160,7 +160,7 @@ func (c *Client) verifyEntries(ctx context.Context, source *node, threshold Perc
 			var proved *provedCommit
 			for index := 0; index < len(group) && err == nil; index++ {
 				if proved == nil || proved.commit.Height != group[index].Height {
-					proved, err = c.proveCommitWithRetries(ctx, group[index].Height, threshold, source)
+					proved, err = c.proveCommit(ctx, group[index].Height, threshold, source, nil)
 				}
 				if err == nil {
 					err = verify(&proved.commit, group[index])

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -49,42 +50,39 @@ func (i *Inspector) Close() {
 
 // GetStatus returns the state of one node.
 func (i *Inspector) GetStatus(ctx context.Context) (NodeStatus, error) {
-	return runRead(ctx, i, func(ctx context.Context, target *node) (NodeStatus, error) {
-		response, err := callMethod(ctx, target.getService().GetStatus, &bulrushv1.GetStatusRequest{})
-		if err != nil {
-			return NodeStatus{}, err
-		}
-		status, err := convert.DecodeStatus(response)
-		return status, markMalformed(err)
-	})
+	return readUnproved(ctx, i, service.GetStatus, convert.DecodeStatus)
 }
 
 // ListPeers returns the other validators and the connected observers, as one node sees them.
 func (i *Inspector) ListPeers(ctx context.Context) ([]Peer, error) {
-	return runRead(ctx, i, func(ctx context.Context, target *node) ([]Peer, error) {
-		response, err := callMethod(ctx, target.getService().ListPeers, &bulrushv1.ListPeersRequest{})
-		if err != nil {
-			return nil, err
-		}
-		peers, err := convert.DecodeList(response.GetPeers(), "peers", convert.DecodePeer)
-		return peers, markMalformed(err)
+	return readUnproved(ctx, i, service.ListPeers, func(response *bulrushv1.ListPeersResponse) ([]Peer, error) {
+		return convert.DecodeList(response.GetPeers(), "peers", convert.DecodePeer)
 	})
+}
+
+// ListValidators returns the validators as one node sees them.
+func (i *Inspector) ListValidators(ctx context.Context) (*ValidatorList, error) {
+	return readUnproved(ctx, i, service.ListValidators, convert.DecodeValidatorList)
+}
+
+// readUnproved calls a method without arguments.
+func readUnproved[Request, Response, T any](ctx context.Context, i *Inspector, method unaryMethod[Request, Response], decode func(*Response) (T, error)) (T, error) {
+	return runRead(ctx, i, bindMethod(method, new(Request), func(_ context.Context, _ *node, response *Response) (T, error) {
+		value, err := decode(response)
+		return value, markMalformed(err)
+	}))
 }
 
 // FetchNetwork downloads the genesis and checks that it hashes to chainID. A nil chainID
 // accepts the genesis that most of up to three responding nodes have, so those must be trusted.
 func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, error) {
-	fetchGenesis := func(ctx context.Context, target *node) (*Network, error) {
-		response, err := callMethod(ctx, target.getService().GetGenesis, &bulrushv1.GetGenesisRequest{})
-		if err != nil {
-			return nil, err
-		}
+	fetchGenesis := bindMethod(service.GetGenesis, &bulrushv1.GetGenesisRequest{}, func(_ context.Context, _ *node, response *bulrushv1.GetGenesisResponse) (*Network, error) {
 		network, err := ParseGenesis([]byte(response.GetGenesis()))
 		if err == nil && chainID != nil && network.ChainID != *chainID {
 			err = fmt.Errorf("the genesis has chain id %s, expected %s", network.ChainID, chainID)
 		}
 		return network, markMalformed(err)
-	}
+	})
 	if chainID != nil {
 		return runRead(ctx, i, fetchGenesis)
 	}
@@ -102,4 +100,30 @@ func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, 
 		}
 	}
 	return nil, fmt.Errorf("%w: the nodes have different chain ids, such as %s and %s", ErrInvalid, networks[0].ChainID, networks[1].ChainID)
+}
+
+// ChangeRefusal is a node's reason for not accepting a change. It has no proof.
+type ChangeRefusal struct {
+	// Cause is a word such as replayed, expired, under_signed or no_active_quorum, and Detail is a sentence.
+	Cause, Detail string
+}
+
+// Error returns the cause and the detail.
+func (r *ChangeRefusal) Error() string {
+	return (&membership.Refusal{Cause: membership.Cause(r.Cause), Detail: r.Detail}).Error()
+}
+
+// SubmitChange offers an encoded, signed change to up to three nodes, and returns a *ChangeRefusal if all that
+// respond refuse it. The change takes effect with the transition that contains it.
+func (i *Inspector) SubmitChange(ctx context.Context, change []byte) error {
+	call := bindMethod(service.SubmitChange, &bulrushv1.SubmitChangeRequest{Change: change}, func(_ context.Context, _ *node, response *bulrushv1.SubmitChangeResponse) (*ChangeRefusal, error) {
+		return &ChangeRefusal{response.GetRefusalCause(), response.GetRefusalDetail()}, nil
+	})
+	refusals, err := collectResponses(ctx, i, queryPolicy{count: confirmationCount}, nil, call)
+	for _, refusal := range refusals {
+		if err = refusal; refusal.Cause == "" {
+			return nil
+		}
+	}
+	return err
 }

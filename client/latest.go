@@ -98,7 +98,7 @@ func (c *Client) collectReports(ctx context.Context, query latestQuery, excluded
 	policy := queryPolicy{count: min(query.nodeCount, len(c.nodes.nodes)-len(excluded)), excluded: slices.Clone(excluded)}
 	addReports := func(ctx context.Context, waits bool) error {
 		responses, err := collectResponses(ctx, c.Inspector, policy, nil, func(ctx context.Context, target *node) (latestReport, error) {
-			response, err := callMethod(ctx, target.getService().GetAccount, &bulrushv1.GetAccountRequest{
+			response, err := callMethod(ctx, target, service.GetAccount, &bulrushv1.GetAccountRequest{
 				Address: query.address.String(), WaitForNewBlocks: waits, WithProof: query.withProof,
 			})
 			return latestReport{GetAccountResponse: response, source: target, hasWaited: waits}, err
@@ -181,7 +181,7 @@ func (c *Client) proveReport(ctx context.Context, query latestQuery, report late
 		}
 	case !query.isTrusted && height != 0:
 		var proved *provedCommit
-		if proved, err = c.proveCommitWithRetries(ctx, height, DefaultThreshold, report.source); err == nil {
+		if proved, err = c.proveCommit(ctx, height, DefaultThreshold, report.source, nil); err == nil {
 			state.Time = proved.commit.Time
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/types"
 )
 
@@ -81,35 +82,25 @@ type HistoryPage struct {
 	FinalHeight Height
 }
 
-func exportEntry(entry api.Entry) Entry {
-	return Entry{ID: entry.ID, Outcome: Outcome(entry.Outcome), Transfer: (*Transfer)(entry.Transfer)}
+func exportEntry(entry *api.Entry) Entry {
+	return Entry{ID: entry.ID, Outcome: entry.Outcome, Transfer: (*Transfer)(entry.Transfer)}
 }
 
 func exportHistoryEntry(network *chain.Network, entry *api.HistoryEntry) HistoryEntry {
-	exported := HistoryEntry{exportEntry(entry.Entry), entry.Position, exportTime(entry.Time), proof.GetTransferFee(network, entry), entry.CollectedFees}
+	exported := HistoryEntry{exportEntry(&entry.Entry), entry.Position, exportTime(entry.Time), proof.GetTransferFee(network, entry), entry.CollectedFees}
 	if entry.Transfer != nil {
 		exported.Transfer = new(*exported.Transfer) // The cache keeps the original.
 	}
 	return exported
 }
 
-func exportHistoryEntries(network *chain.Network, entries []api.HistoryEntry) (exported []HistoryEntry) {
-	for index := range entries {
-		exported = append(exported, exportHistoryEntry(network, &entries[index]))
-	}
-	return exported
+func exportHistoryEntries(network *chain.Network, entries []api.HistoryEntry) []HistoryEntry {
+	return convert.EncodeList(entries, func(entry *api.HistoryEntry) HistoryEntry { return exportHistoryEntry(network, entry) })
 }
 
 func exportBlock(network *chain.Network, block *api.Block) *Block {
-	exported := &Block{
-		Commit: Commit(block.Commit), Era: block.Era, Round: block.Round, Proposer: block.Proposer,
-		Threshold: block.Threshold, Time: exportTime(block.Commit.Time), Fee: proof.GetFee(network, &block.Commit),
+	return &Block{
+		Commit: Commit(block.Commit), Era: block.Era, Round: block.Round, Proposer: block.Proposer, Threshold: block.Threshold,
+		Time: exportTime(block.Commit.Time), Fee: proof.GetFee(network, &block.Commit), Entries: convert.EncodeList(block.Entries, exportEntry),
 	}
-	if block.Entries != nil {
-		exported.Entries = make([]Entry, len(block.Entries))
-	}
-	for index, entry := range block.Entries {
-		exported.Entries[index] = exportEntry(entry)
-	}
-	return exported
 }

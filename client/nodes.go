@@ -33,12 +33,14 @@ const (
 	candidateCount = 8
 )
 
+type service = bulrushv1connect.BulrushServiceClient
+
 // node is one API endpoint and its record of faults.
 type node struct {
 	url string
 	// index is the index in Config.Nodes.
 	index      int
-	getService func() bulrushv1connect.BulrushServiceClient
+	getService func() service
 	entryRecord
 	nodeWindow
 	// expiryCalls holds one element per open GetExpiryProofs call of the submitter.
@@ -131,7 +133,7 @@ func newNodeSet(urls []string, httpClient connect.HTTPClient) (*nodeSet, error) 
 		if slices.ContainsFunc(set.nodes, func(other *node) bool { return other.url == name }) {
 			continue
 		}
-		set.nodes = append(set.nodes, &node{url: name, index: index, nodeWindow: nodeWindow{size: initialWindow}, expiryCalls: make(chan struct{}, maxExpiryCallCount), getService: sync.OnceValue(func() bulrushv1connect.BulrushServiceClient {
+		set.nodes = append(set.nodes, &node{url: name, index: index, nodeWindow: nodeWindow{size: initialWindow}, expiryCalls: make(chan struct{}, maxExpiryCallCount), getService: sync.OnceValue(func() service {
 			return bulrushv1connect.NewBulrushServiceClient(httpClient, baseURL, connect.WithCodec(convert.ResponseCodec{}),
 				connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		})})

@@ -66,7 +66,7 @@ func verifyProof(received *proof.Proof, history *membership.History, threshold P
 	reached, err := received.Verify(history, threshold)
 	commit := proof.GetFirstCommit(&received.Chain)
 	fee := proof.GetFee(history.GetLatest().Network, commit)
-	return &Proof{exportEntry(received.Entry), received.Position, exportTime(commit.Time), fee, verifiedProof{received.EncodeFile, history, reached}}, err
+	return &Proof{exportEntry(&received.Entry), received.Position, exportTime(commit.Time), fee, verifiedProof{received.EncodeFile, history, reached}}, err
 }
 
 // verifyExpiry requires at least DefaultThreshold, because an expiry permits signing the payment again.
@@ -95,11 +95,7 @@ func (c *Client) fetchProof(ctx context.Context, id Hash, threshold Percent, acc
 	}
 	// Up to the network's threshold, no proof is too distant for one response.
 	request := &bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(min(threshold, chain.NetworkThreshold)), AcceptSummitProof: acceptsSummit}
-	return searchTransfer(ctx, c, func(ctx context.Context, target *node) (*Proof, error) {
-		response, err := callMethod(ctx, target.getService().GetProof, request)
-		if err != nil {
-			return nil, err
-		}
+	return searchTransfer(ctx, c, bindMethod(service.GetProof, request, func(ctx context.Context, target *node, response *bulrushv1.GetProofResponse) (*Proof, error) {
 		received, err := convert.DecodeHistoryEntry(response.GetEntry())
 		if received.ID = id; err != nil {
 			return nil, markMalformed(err)
@@ -115,7 +111,7 @@ func (c *Client) fetchProof(ctx context.Context, id Hash, threshold Percent, acc
 			return nil, fmt.Errorf("%w: the proof lacks its transfer, or is a summit proof that was not requested", ErrInvalid)
 		}
 		return verifyProof(&proof.Proof{Entry: received.Entry, Position: received.Position, Path: received.Path, Chain: *commitChain}, c.epochs.history, threshold)
-	})
+	}))
 }
 
 // GetExpiryProof returns a verified proof that expired was not ordered, and the threshold that it reaches. It waits for the expiry.

@@ -40,9 +40,9 @@ type queryPolicy struct {
 	// preferred holds the node to call first, and receives the node that responded. Random quick nodes follow, and the hedge
 	// delay doubles each time. Without it, the order is fixed, so that consecutive queries agree, and the delay is constant.
 	preferred *atomic.Pointer[node]
-	// additional, if set, is called at once besides those, and fallback first after a failure or a hedge delay.
-	additional, fallback *node
-	excluded             []*node
+	// pinned, if set, is called besides those, even if it is avoided, and no hedge cancels it. fallback is called first after a failure or a hedge delay.
+	pinned, fallback *node
+	excluded         []*node
 	// count is the number of nodes that are called at once; 0 means 1.
 	count                        int
 	hedgeDelay, stragglerTimeout time.Duration
@@ -58,15 +58,21 @@ type queryPolicy struct {
 // nodeCall is the part of a query that runs for one node.
 type nodeCall[T any] func(context.Context, *node) (T, error)
 
-// callMethod calls a unary method of a node's service.
-func callMethod[Request, Response any](
-	ctx context.Context, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
-) (*Response, error) {
-	response, err := method(ctx, connect.NewRequest(request))
-	if err != nil {
-		return nil, err
+type unaryMethod[Request, Response any] = func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+func callMethod[Request, Response any](ctx context.Context, target *node, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+	return bindMethod(method, request, func(_ context.Context, _ *node, response *Response) (*Response, error) { return response, nil })(ctx, target)
+}
+
+// bindMethod returns the call that sends request to a unary method, and passes a successful response to handle.
+func bindMethod[Request, Response, T any](method unaryMethod[Request, Response], request *Request, handle func(context.Context, *node, *Response) (T, error)) nodeCall[T] {
+	return func(ctx context.Context, target *node) (value T, _ error) {
+		response, err := method(target.getService(), ctx, connect.NewRequest(request))
+		if err != nil {
+			return value, err
+		}
+		return handle(ctx, target, response.Msg)
 	}
-	return response.Msg, nil
 }
 
 // runRead is runQuery with the default policy.
@@ -102,7 +108,7 @@ func collectResponses[T any](callerContext context.Context, inspector *Inspector
 	// startCalls calls count nodes that were not called yet, beginning with target if that is usable.
 	startCalls := func(target *node, count int) {
 		for ; count > 0 && len(called) < len(nodes.nodes); count-- {
-			if target == nil || target.isAvoided(time.Now()) || slices.Contains(called, target) {
+			if target == nil || (target.isAvoided(time.Now()) && target != policy.pinned) || slices.Contains(called, target) {
 				target = nodes.selectQueryNode(policy.preferred != nil, called)
 			}
 			callContext, cancelCall := context.WithCancel(ctx)
@@ -117,8 +123,8 @@ func collectResponses[T any](callerContext context.Context, inspector *Inspector
 			}()
 		}
 	}
-	if policy.additional != nil {
-		startCalls(policy.additional, 1)
+	if policy.pinned != nil {
+		startCalls(policy.pinned, 1)
 	}
 	count, preferred := max(policy.count, 1), cmp.Or(policy.preferred, new(atomic.Pointer[node]))
 	startCalls(preferred.Load(), count)
@@ -154,8 +160,9 @@ func collectResponses[T any](callerContext context.Context, inspector *Inspector
 		case <-hedgeSignal:
 			if policy.preferred != nil {
 				if hedgeDelay *= 2; len(open) >= max(maxOpenCalls, count+1) && len(called) < len(nodes.nodes) {
-					open[0].cancel()
-					open = open[1:]
+					oldest := slices.IndexFunc(open, func(other *pendingCall) bool { return other.target != policy.pinned })
+					open[oldest].cancel()
+					open = slices.Delete(open, oldest, oldest+1)
 				}
 			}
 			startCalls(policy.fallback, 1)
@@ -238,7 +245,7 @@ func rankError(err error) int {
 	switch {
 	case errors.Is(err, ErrUnsupported):
 		return 0
-	case errors.Is(err, errNoNewBlock), errors.Is(err, errPending):
+	case errors.Is(err, errPending):
 		return 4
 	case errors.As(err, new(*PrunedError)), errors.Is(err, ErrNotFound):
 		return 3

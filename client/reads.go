@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,22 +31,13 @@ func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent)
 		return Result{}, err
 	}
 	request := &bulrushv1.LookupTransferRequest{Id: id.String(), ThresholdPercent: uint32(threshold), WithPath: !c.skipProofs}
-	result, err := searchTransfer(ctx, c, func(ctx context.Context, target *node) (Result, error) {
-		response, err := callMethod(ctx, target.getService().LookupTransfer, request)
-		if err != nil {
-			return Result{}, err
-		}
+	result, err := searchTransfer(ctx, c, bindMethod(service.LookupTransfer, request, func(ctx context.Context, target *node, response *bulrushv1.LookupTransferResponse) (Result, error) {
 		claim, err := convert.DecodeResult(response.GetResult())
-		if err != nil {
-			return Result{}, markMalformed(err)
+		if claim.ID = id; err != nil || claim.Status != api.StatusFinal {
+			return Result{}, cmp.Or(markMalformed(err), errPending)
 		}
-		claim.ID = id
-		if claim.Status != api.StatusFinal {
-			return Result{}, errPending
-		}
-		err = c.proveResult(ctx, &claim, threshold, target)
-		return exportResult(&claim, target), err
-	})
+		return c.proveResult(ctx, &claim, threshold, target)
+	}))
 	if errors.Is(err, errPending) {
 		return exportResult(&api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonPending}, nil), nil
 	}
@@ -65,39 +58,29 @@ type Evidence struct {
 
 // ListEvidence returns the records of up to three nodes, one per equivocator, after checking their signatures.
 func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
-	lists, err := collectResponses(ctx, c.Inspector, queryPolicy{count: confirmationCount}, nil, func(ctx context.Context, target *node) ([]Evidence, error) {
-		response, err := callMethod(ctx, target.getService().ListEvidence, &bulrushv1.ListEvidenceRequest{})
-		if err != nil {
-			return nil, err
-		}
+	call := bindMethod(service.ListEvidence, &bulrushv1.ListEvidenceRequest{}, func(ctx context.Context, target *node, response *bulrushv1.ListEvidenceResponse) ([]Evidence, error) {
 		if err := c.fetchTransitions(ctx, target, c.getLatestNetwork().Epoch+1); err != nil {
 			return nil, err
 		}
 		isListed, network := map[Address]bool{}, c.getLatestNetwork()
-		return convert.DecodeList(response.GetEvidence(), "evidence",
-			func(message *bulrushv1.Evidence) (Evidence, error) {
-				verified, err := proof.VerifyEvidence(message.GetRecord(), network, c.verifier)
-				if err != nil {
-					return Evidence{}, err
-				}
-				index, key := verified.GetValidator(), *verified.GetKey(network)
-				if isListed[key] {
-					return Evidence{}, fmt.Errorf("%w: validator %d has a second record", ErrInvalid, index)
-				}
-				isListed[key] = true
-				return Evidence{Validator: key, ValidatorIndex: index, Era: verified.GetEra(), Record: message.GetRecord()}, nil
-			})
+		return convert.DecodeList(response.GetEvidence(), "evidence", func(message *bulrushv1.Evidence) (Evidence, error) {
+			verified, err := proof.VerifyEvidence(message.GetRecord(), network, c.verifier)
+			if err != nil || isListed[*verified.GetKey(network)] {
+				return Evidence{}, cmp.Or(err, fmt.Errorf("%w: a validator has a second record", ErrInvalid))
+			}
+			isListed[*verified.GetKey(network)] = true
+			return Evidence{*verified.GetKey(network), verified.GetValidator(), verified.GetEra(), message.GetRecord()}, nil
+		})
 	})
+	lists, err := collectResponses(ctx, c.Inspector, queryPolicy{count: confirmationCount}, nil, call)
 	if err != nil {
 		return nil, err
 	}
-	var records []Evidence
-	for _, record := range slices.Concat(lists...) {
-		if !slices.ContainsFunc(records, func(listed Evidence) bool { return listed.Validator == record.Validator }) {
-			records = append(records, record)
-		}
-	}
-	return records, nil
+	records := slices.Concat(lists...)
+	slices.SortStableFunc(records, func(a, b Evidence) int {
+		return cmp.Or(cmp.Compare(a.ValidatorIndex, b.ValidatorIndex), bytes.Compare(a.Validator[:], b.Validator[:]))
+	})
+	return slices.CompactFunc(records, func(a, b Evidence) bool { return a.Validator == b.Validator }), nil
 }
 
 // searchTransfer runs a query by id for a transfer that may have ended with a provisional result, whose block no node need have
@@ -113,7 +96,7 @@ func searchTransfer[T any](ctx context.Context, client *Client, call func(contex
 			return value, err
 		}
 		// The repeated call reports any failure of the node.
-		_, _ = callMethod(ctx, target.getService().ReadBlocks, &bulrushv1.ReadBlocksRequest{
+		_, _ = callMethod(ctx, target, service.ReadBlocks, &bulrushv1.ReadBlocksRequest{
 			Range:  &bulrushv1.BlockRange{FromHeight: uint64(height), ToHeight: uint64(height), HeadersOnly: true},
 			WaitMs: convert.ToMilliseconds(remaining), OmitFinalHeight: true,
 		})

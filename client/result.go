@@ -137,7 +137,7 @@ func exportResult(response *api.Result, source *node) Result {
 	result := buildResult(Status(response.Status), Reason(response.Reason), source)
 	result.ID = response.ID
 	if result.Status == StatusFinal {
-		result.Reason, result.Outcome = "", Outcome(response.Outcome)
+		result.Reason, result.Outcome = "", response.Outcome
 		result.Height, result.Index, result.Threshold = response.Height, response.Index, response.Threshold
 		result.Time, result.Fee = exportTime(response.Time), response.Fee
 	}

@@ -52,7 +52,7 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 
 // fetchProvedCommit returns the commit at height, proved at DefaultThreshold.
 func (c *Client) fetchProvedCommit(ctx context.Context, height Height) (*chain.Commit, error) {
-	proved, err := c.proveCommit(ctx, height, DefaultThreshold, c.readNode.Load(), nil)
+	proved, err := c.proveCommit(ctx, height, DefaultThreshold, nil, c.readNode.Load())
 	if err != nil {
 		return nil, err
 	}

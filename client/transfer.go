@@ -9,29 +9,11 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // Transfer moves Amount from Sender to Recipient, at most once and only before ExpiresAt. A Wallet fills and signs one.
-type Transfer struct {
-	// Sender is the paying account.
-	Sender Address `json:"sender"`
-	// Recipient is the receiving account. An amount of at least Parameters.MinimumBalance creates it.
-	Recipient Address `json:"recipient"`
-	// Amount is 1 to MaxAmount.
-	Amount uint64 `json:"amount"`
-	// PaymentID is random, so that equal payments have different ids.
-	PaymentID uint64 `json:"payment_id,string"`
-	// ExpiresAt is the first second, since the Unix epoch, in which no block can execute the transfer.
-	ExpiresAt uint64 `json:"expires_at"`
-	// MaxFee is the highest fee that the sender accepts.
-	MaxFee uint64 `json:"max_fee"`
-	// Nonce is set only in a transfer from before rules version 2. Its ExpiresAt is 0, and it cannot be submitted.
-	Nonce uint64 `json:"nonce,omitempty"`
-	// Signature is set by Sign or SignWith.
-	Signature Signature `json:"signature"`
-	// Reference is the sender's text for the recipient.
-	Reference Reference `json:"reference"`
-}
+type Transfer types.Transfer
 
 // GetExpiryTime returns ExpiresAt in UTC.
 func (t *Transfer) GetExpiryTime() time.Time { return time.Unix(int64(t.ExpiresAt), 0).UTC() }
@@ -87,38 +69,12 @@ func (c *Client) hasValidSignature(signed *Transfer, id Hash) bool {
 }
 
 // Outcome is the effect of a final transfer. It is 0 for a transfer that is not final.
-type Outcome uint8
+type Outcome = types.Outcome
 
 // Each outcome costs the fee; only Applied moves the amount.
 const (
-	// Applied means that the amount moved.
-	Applied Outcome = iota + 1
-	// InsufficientFunds means that the amount exceeds what the sender can spend.
-	InsufficientFunds
-	// BelowMinimumBalance means that the recipient has no account and the amount is too small to create one.
-	BelowMinimumBalance
-	// AccountLimitReached means that the recipient has no account and the account table is full.
-	AccountLimitReached
+	Applied             = types.Applied
+	InsufficientFunds   = types.InsufficientFunds
+	BelowMinimumBalance = types.BelowMinimumBalance
+	AccountLimitReached = types.AccountLimitReached
 )
-
-const noOutcomeName = "none"
-
-// String returns the name that the API uses, such as "applied", or "none" for 0.
-func (o Outcome) String() string {
-	if o == 0 {
-		return noOutcomeName
-	}
-	return transfer.Outcome(o).String()
-}
-
-// MarshalText returns the result of String.
-func (o Outcome) MarshalText() ([]byte, error) { return []byte(o.String()), nil }
-
-// UnmarshalText is the inverse of MarshalText.
-func (o *Outcome) UnmarshalText(text []byte) error {
-	if string(text) == noOutcomeName {
-		*o = 0
-		return nil
-	}
-	return (*transfer.Outcome)(o).UnmarshalText(text)
-}

@@ -31,21 +31,7 @@ const (
 )
 
 // Transfer moves Amount from Sender to Recipient, at most once and only before ExpiresAt.
-type Transfer struct {
-	Sender    chain.PublicKey
-	Recipient chain.PublicKey
-	Amount    uint64
-	// PaymentID is random, so that equal payments have different ids.
-	PaymentID uint64
-	// ExpiresAt is the first second, since the Unix epoch, in which no block can execute the transfer.
-	ExpiresAt uint64
-	// MaxFee is the highest fee that the sender accepts.
-	MaxFee uint64
-	// Nonce is set only in a transfer of a block of rules version 0 or 1. See HasNonce.
-	Nonce     uint64
-	Signature chain.Signature
-	Reference types.Reference
-}
+type Transfer types.Transfer
 
 // SigningMessage is the storage for chain.BuildSigningMessage(chain.DomainTransferSignature, id).
 type SigningMessage [SigningMessageSize]byte

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 type standardSigner ed25519.PrivateKey
@@ -83,7 +84,7 @@ func TestOutcomeNames(t *testing.T) {
 		t.Fatalf("decoded %v with error %v, expected %v", decoded, err, outcomes)
 	}
 	for _, invalid := range []Outcome{0, 5, 255} {
-		if _, err := ParseOutcome(invalid.String()); err == nil || invalid.IsValid() {
+		if _, err := types.ParseOutcome(invalid.String()); err == nil || invalid.IsValid() {
 			t.Errorf("outcome %d is accepted", invalid)
 		}
 	}

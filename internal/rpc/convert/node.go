@@ -7,6 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // EncodeStatus encodes status.
@@ -71,4 +72,21 @@ func DecodePeer(message *bulrushv1.Peer) (api.Peer, error) {
 	}
 	err := ParseField(&peer.PublicKey, message.GetPublicKey(), "public_key")
 	return peer, err
+}
+
+// DecodeValidatorList decodes the response of ListValidators.
+func DecodeValidatorList(list *bulrushv1.ListValidatorsResponse) (*types.ValidatorList, error) {
+	validators, err := DecodeList(list.GetValidators(), "validators", func(message *bulrushv1.Validator) (types.Validator, error) {
+		validator := types.Validator{
+			Index: types.ValidatorIndex(message.GetIndex()), Name: message.GetName(), Weight: types.Weight(message.GetWeight()), Version: message.GetVersion(),
+			MaxRules: types.RulesVersion(message.GetMaxRulesVersion()), IsActive: message.GetIsActive(), IsBanned: message.GetIsBanned(),
+			IsSuspended: message.GetIsSuspended(), ProposedBlocks: message.GetProposedBlocks(), MissedTurns: message.GetMissedTurns(),
+		}
+		err := ParseField(&validator.PublicKey, message.GetPublicKey(), "public_key")
+		return validator, err
+	})
+	return &types.ValidatorList{
+		Epoch: types.Epoch(list.GetEpoch()), Validators: validators, TotalWeight: types.Weight(list.GetTotalWeight()), Rules: types.RulesVersion(list.GetRulesVersion()),
+		ReadyWeight: types.Weight(list.GetReadyWeight()), RequiredWeight: types.Weight(list.GetRequiredWeight()),
+	}, err
 }
