@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
@@ -16,13 +19,15 @@ import (
 // height. A false final claim fails its attempt. A provisional one is of a block that may still lose, so it has no other effect.
 const (
 	// A proof has about 100 bytes per validator. Up to either of these limits, each stream carries the
-	// proofs of its results. Beyond both, the client requests each block's proof once, ahead of the results.
+	// proofs of its results. Beyond both, the client requests each block's proof once, at its first provisional claim.
 	maxInlineProofStreams   = 4
 	maxInlineProofTransfers = 16
-	// earlyProofTimeout ends the request for a block that has not become final.
-	earlyProofTimeout = 2 * time.Second
 	// maxProvisionalCount limits the provisional claims of one attempt.
 	maxProvisionalCount = 3
+	// maxEarlyQueryCount limits the queries that provisional claims cause for one height. Each entry node may cause one, with another collector.
+	maxEarlyQueryCount = 3
+	// maxProvisionalLead is the distance above the last final result up to which a provisional claim causes a query.
+	maxProvisionalLead = 16
 )
 
 type claimKey struct {
@@ -38,9 +43,8 @@ type claimGroup struct {
 	key       claimKey
 	ctx       context.Context
 	cancel    context.CancelFunc
-	// claimant sent the final claim whose query is running, and named leader. Either may be nil.
-	claimant, leader *node
-	// Each of sources has named the collector with its index.
+	// hasFinalQuery is set while the query of a final claim runs. Each of sources has caused an early one, with the collector at its index.
+	hasFinalQuery       bool
 	sources, collectors []*node
 }
 
@@ -109,52 +113,41 @@ func (s *submitter) handleFinalClaim(claiming *attempt, claim *api.Result, leade
 	if s.client.skipProofs {
 		claiming.claim = claim
 		s.acceptClaim(claiming)
-		return
+	} else if group := s.addClaim(claiming, claim); group != nil && !group.hasFinalQuery {
+		group.hasFinalQuery = true
+		go s.resolveClaims(group, claiming.target, leader, true)
 	}
-	group := s.addClaim(claiming, claim)
-	if group == nil {
-		s.prefetchNextProof(claimKey{claim.Height, claiming.submission.threshold}, claiming.target, leader)
-	}
-	if group == nil || group.claimant != nil {
-		return
-	}
-	group.claimant, group.leader = claiming.target, leader
-	go func() {
-		proved, err := s.client.proveCommit(group.ctx, group.key.height, group.key.threshold, claiming.target, leader)
-		s.mutex.Lock()
-		defer s.unlockAndDeliverResults()
-		s.resolveClaims(group, proved, err)
-	}()
 }
 
 func (s *submitter) handleProvisionalClaim(claiming *attempt, result *api.ProvisionalResult) {
-	if claiming == nil || claiming.provisionalAllowance == 0 {
+	if claiming == nil || claiming.provisionalCount == maxProvisionalCount || s.client.skipProofs {
 		return
 	}
-	claiming.provisionalAllowance--
-	claim := &api.Result{Status: api.StatusFinal, Outcome: result.Outcome, Height: result.Height, Index: result.Index, Inclusion: api.Inclusion{Path: result.Path}}
-	if group := s.addClaim(claiming, claim); group != nil {
-		s.callCollector(group, claiming.target, result.Collector)
+	claiming.provisionalCount++
+	group := s.addClaim(claiming, &api.Result{Status: api.StatusFinal, Outcome: result.Outcome, Height: result.Height, Index: result.Index, Inclusion: api.Inclusion{Path: result.Path}})
+	if group == nil || len(group.sources) == maxEarlyQueryCount || slices.Contains(group.sources, claiming.target) || result.Height > s.knownHeight+maxProvisionalLead {
+		return
+	}
+	if collector := s.findValidator(uint32(result.Collector)); !slices.Contains(group.collectors, collector) {
+		group.sources, group.collectors = append(group.sources, claiming.target), append(group.collectors, collector)
+		go s.resolveClaims(group, claiming.target, collector, false)
 	}
 }
 
-// resolveClaims verifies the claims of group. If err is set, it fails the final ones.
-func (s *submitter) resolveClaims(group *claimGroup, proved *provedCommit, err error) {
-	if err == nil && group.claimant != nil {
-		s.prefetchNextProof(group.key, group.claimant, group.leader)
-	}
-	group.claimant = nil
+// resolveClaims runs a query for the group's proof, and verifies its claims. If the query of a final claim fails, so do all final claims.
+func (s *submitter) resolveClaims(group *claimGroup, claimant, leader *node, isFinal bool) {
+	proved, err := s.client.proveCommit(group.ctx, group.key.height, group.key.threshold, claimant, leader)
+	s.mutex.Lock()
+	defer s.unlockAndDeliverResults()
+	group.hasFinalQuery = group.hasFinalQuery && !isFinal
 	for _, claiming := range group.attempts {
 		switch {
 		case claiming.group != group:
 		case err == nil:
 			s.leaveClaimGroup(claiming)
 			s.verifyClaim(claiming, proved)
-		case claiming.isProvisional():
-		case errors.Is(err, ErrInvalid):
-			s.handleFailure(claiming, failure{status: StatusUnknown, reason: ReasonInvalidProof, err: err})
-		default:
-			s.handleFailure(claiming, failure{status: StatusUnknown, reason: ReasonUnreachable, err: err})
+		case isFinal && !claiming.isProvisional():
+			s.handleProofError(claiming, err)
 		}
 	}
 }
@@ -163,7 +156,8 @@ func (s *submitter) resolveClaims(group *claimGroup, proved *provedCommit, err e
 func (a *attempt) isProvisional() bool { return a.stream != nil }
 
 func (s *submitter) verifyClaim(claiming *attempt, proved *provedCommit) {
-	switch err := proved.verifyResult(s.client.getLatestNetwork(), claiming.claim); {
+	network := s.client.getLatestNetwork()
+	switch err := cmp.Or(proved.verifyResult(network, claiming.claim), proof.VerifyWindow(network, &proved.commit, (*transfer.Transfer)(&claiming.submission.transfer))); {
 	case err == nil:
 		if claiming.isProvisional() {
 			s.stats.EarlyResultCount++
@@ -172,44 +166,18 @@ func (s *submitter) verifyClaim(claiming *attempt, proved *provedCommit) {
 		s.acceptClaim(claiming)
 	case !claiming.isProvisional():
 		s.client.nodes.recordInvalidResponse(claiming.target)
-		s.handleFailure(claiming, failure{status: StatusUnknown, reason: ReasonInvalidProof, err: err})
+		s.handleProofError(claiming, err)
 	}
 }
 
-// requestEarlyProof runs fetch, which proves a block that may not be final yet. Nothing waits for it: a final claim has its own query.
-func (s *submitter) requestEarlyProof(ctx context.Context, key claimKey, fetch func(context.Context) (*provedCommit, error)) {
-	ctx, cancel := context.WithTimeout(ctx, earlyProofTimeout)
-	defer cancel()
-	proved, err := fetch(ctx)
-	s.mutex.Lock()
-	defer s.unlockAndDeliverResults()
-	if group := s.claimGroups[key]; err == nil && group != nil {
-		s.resolveClaims(group, proved, nil)
+// handleProofError fails an attempt whose final or expired result has no valid proof.
+func (s *submitter) handleProofError(claiming *attempt, err error) {
+	failed := failure{status: StatusUnknown, reason: ReasonUnreachable, err: err}
+	switch {
+	case errors.Is(err, ErrInvalid):
+		failed.reason = ReasonInvalidProof
+	case errors.As(err, new(*PrunedError)):
+		failed.reason = ReasonPruned
 	}
-}
-
-// prefetchNextProof requests the proof of the block after proved, once. leader, which may be nil,
-// collects that proof before any entry node has the block's results.
-func (s *submitter) prefetchNextProof(proved claimKey, claimant, leader *node) {
-	key := claimKey{proved.height + 1, proved.threshold}
-	if s.usesInlineProofs() || key.height <= s.prefetchedHeights[key.threshold] {
-		return
-	}
-	s.prefetchedHeights[key.threshold] = key.height
-	if group := s.claimGroups[key]; group != nil && slices.Contains(group.collectors, leader) {
-		leader = nil
-	}
-	go s.requestEarlyProof(s.client.lifetime, key, func(ctx context.Context) (*provedCommit, error) {
-		return s.client.proveCommit(ctx, key.height, key.threshold, claimant, leader)
-	})
-}
-
-// handleRedundantResult takes a result whose attempt has ended, usually with a provisional claim. It keeps
-// prefetchNextProof running, so that a collector that withholds the next proof delays nothing.
-func (s *submitter) handleRedundantResult(result *api.Result, source, leader *node) {
-	for key := range s.claimGroups {
-		if key.height == result.Height+1 && s.client.commits.findCommit(result.Height, key.threshold) != nil {
-			s.prefetchNextProof(claimKey{result.Height, key.threshold}, source, leader)
-		}
-	}
+	s.handleFailure(claiming, failed)
 }

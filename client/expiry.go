@@ -60,31 +60,18 @@ func (s *submitter) resolveExpiryClaims(key expiryClaimKey) {
 	}
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
-	failed := s.recordExpiryError(key.claimant, convert.DecodeError(err))
+	if err != nil {
+		err = fmt.Errorf("prove the reported expiry: %w", s.client.nodes.recordQueryError(key.claimant, err))
+	}
 	for index, claiming := range attempts {
 		switch {
 		case claiming.isClosed:
 		case index < len(results):
 			s.finishAttempt(claiming, results[index])
 		default:
-			s.handleFailure(claiming, failed)
+			s.handleProofError(claiming, err)
 		}
 	}
-}
-
-// recordExpiryError updates the record of a node that has reported an expiry and then caused err, unless that is nil.
-func (s *submitter) recordExpiryError(claimant *node, err error) failure {
-	failed := failure{status: StatusUnknown, reason: ReasonUnreachable, err: fmt.Errorf("prove the reported expiry: %w", err)}
-	switch {
-	case errors.As(err, new(*PrunedError)):
-		failed.reason = ReasonPruned
-	case errors.Is(err, errOrdered), errors.Is(err, ErrInvalid) && !errors.Is(err, errNoCertificate):
-		s.client.nodes.recordInvalidResponse(claimant)
-		failed.reason = ReasonInvalidProof
-	case err != nil:
-		claimant.recordFault(unreachableAvoidance)
-	}
-	return failed
 }
 
 // fetchAbsences returns one unverified proof per transfer.
@@ -109,7 +96,7 @@ func (c *Client) verifyAbsence(ctx context.Context, key expiryClaimKey, expired 
 		// The transfer may be paid on another chain, so the caller must not sign it again.
 		return buildResult(StatusRefused, ReasonInvalidSignature, key.claimant), nil
 	} else if received.Absence == nil {
-		return Result{}, errOrdered
+		return Result{}, markMalformed(errOrdered)
 	}
 	proved, err := c.proveCommit(ctx, received.Height, key.threshold, key.claimant, nil)
 	if err != nil {

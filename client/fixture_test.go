@@ -150,7 +150,7 @@ func expectReleased(t *testing.T, client *Client) {
 	defer s.mutex.Unlock()
 	attemptCount := 0
 	for _, stream := range s.streams {
-		attemptCount += stream.queuedCount + len(stream.written)
+		attemptCount += stream.target.attemptCount + len(stream.written)
 	}
 	if attemptCount != 0 || len(s.routes)+len(s.backlog) != 0 || len(s.claimGroups) != 0 || s.stats.InFlightCount != 0 {
 		t.Fatalf("%d attempts, %d routes, %d claim groups and %d submissions remain", attemptCount, len(s.routes), len(s.claimGroups), s.stats.InFlightCount)

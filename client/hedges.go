@@ -51,7 +51,10 @@ func (s *submitter) leaveLateNode(late *submission, now time.Time) {
 	// A node that has served later transfers is not silent. In a stall, every node is.
 	isSilent := !entry.progressAt.After(s.getAliveTime(now)) && entry.progressAt.Sub(sentAt) < s.hedging.delay
 	if stream := s.streams[entry]; stream != nil && late.hedgeCount == 1 && isSilent && (s.progressAt.After(s.getAliveTime(now)) || len(s.routes) < minComparableRoutes) {
-		entry.recordSuspicion(2 * s.hedging.delay)
+		if !entry.isAvoided(now) {
+			entry.pauseRequests(2 * s.hedging.delay)
+			entry.isOnlyLate.Store(true)
+		}
 		for _, open := range stream.written {
 			if open.submission.entry == entry && s.hedges.tokens >= 1 {
 				s.sendHedge(open.submission, now)
@@ -86,7 +89,7 @@ func (s *submitter) recordLatency(successful *attempt, now time.Time) {
 	case sinceHedge < s.hedging.lowerQuartile/2 && !isLatestCopy:
 		sampleNode() // A result that precedes any effect of the hedge shows a slow node, not a faulty one.
 	default:
-		finished.suspect.recordLateness()
+		finished.suspect.recordFault(lateAvoidance)
 		finished.suspect.recordFailure()
 	}
 	if successful.claim.Height <= successful.knownHeight {

@@ -48,66 +48,46 @@ type node struct {
 	// hasValidatorIndex is set while the node is in submitter.validatorNodes.
 	hasValidatorIndex atomic.Bool
 
-	mutex        sync.Mutex
-	faultCount   int
-	avoidedUntil time.Time
-	// suspectedUntil also avoids the node, but does not delay the decay of faultCount.
-	suspectedUntil time.Time
-	// isOnlyLate is set if the last fault was a late result, which a stall of the network also causes.
+	mutex      sync.Mutex
+	faultCount int
+	// The node is avoided until faultedUntil, from which faultCount decays, and until pausedUntil.
+	faultedUntil, pausedUntil time.Time
+	// isOnlyLate is set if the last cause was a late result, which a stall of the network also has.
 	isOnlyLate atomic.Bool
 }
 
 func (n *node) getAvoidedUntil() time.Time {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.suspectedUntil.After(n.avoidedUntil) {
-		return n.suspectedUntil
+	if n.pausedUntil.After(n.faultedUntil) {
+		return n.pausedUntil
 	}
-	return n.avoidedUntil
+	return n.faultedUntil
 }
 
 func (n *node) isAvoided(now time.Time) bool { return n.getAvoidedUntil().After(now) }
 
 // recordFault avoids the node for a period that grows with each fault. Faults within one period count once.
 func (n *node) recordFault(basePeriod time.Duration) {
-	n.isOnlyLate.Store(false)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.isOnlyLate.Store(basePeriod == lateAvoidance)
 	now := time.Now()
-	if n.avoidedUntil.Sub(now) > basePeriod/2 {
-		return
-	}
-	if !n.avoidedUntil.After(now) {
-		decayedCount := int(min(now.Sub(n.avoidedUntil)/faultDecayInterval, maxFaultCount))
+	if !n.faultedUntil.After(now) {
+		decayedCount := int(min(now.Sub(n.faultedUntil)/faultDecayInterval, maxFaultCount))
 		n.faultCount = min(max(n.faultCount-decayedCount, 0)+1, maxFaultCount)
 	}
-	n.avoidedUntil = now.Add(min(basePeriod<<(2*max(n.faultCount-1, 0)), maxAvoidance))
-}
-
-// recordLateness records the fault of a node whose transfer another node finalized first.
-func (n *node) recordLateness() {
-	n.recordFault(lateAvoidance)
-	n.isOnlyLate.Store(true)
-}
-
-// recordSuspicion avoids a node whose transfers are late for period, without counting a fault.
-func (n *node) recordSuspicion(period time.Duration) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if now := time.Now(); !n.avoidedUntil.After(now) {
-		n.suspectedUntil = now.Add(period)
-		n.isOnlyLate.Store(true)
+	if n.faultedUntil.Sub(now) <= basePeriod/2 {
+		n.faultedUntil = now.Add(min(basePeriod<<(2*(n.faultCount-1)), maxAvoidance))
 	}
 }
 
 // pauseRequests avoids the node for period without counting a fault.
 func (n *node) pauseRequests(period time.Duration) {
-	n.isOnlyLate.Store(false)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if until := time.Now().Add(period); until.After(n.avoidedUntil) {
-		n.avoidedUntil = until
-	}
+	n.isOnlyLate.Store(false)
+	n.pausedUntil = time.Now().Add(max(period, time.Until(n.pausedUntil)))
 }
 
 // nodeSet holds the nodes in a random cyclic order, so that different clients prefer different nodes.

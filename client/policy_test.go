@@ -33,12 +33,12 @@ func TestAvoidanceGrowsWithRepeatedFaults(t *testing.T) {
 		start := time.Now()
 		faulty.recordFault(lateAvoidance)
 		faulty.recordFault(lateAvoidance)
-		if period := faulty.avoidedUntil.Sub(start); period < expected || period >= 2*expected {
+		if period := faulty.faultedUntil.Sub(start); period < expected || period >= 2*expected {
 			t.Fatalf("avoidance is %s, expected %s", period, expected)
 		}
-		faulty.avoidedUntil = time.Now()
+		faulty.faultedUntil = time.Now()
 	}
-	faulty.avoidedUntil = time.Now().Add(-maxFaultCount * faultDecayInterval)
+	faulty.faultedUntil = time.Now().Add(-maxFaultCount * faultDecayInterval)
 	if faulty.recordFault(lateAvoidance); faulty.faultCount != 1 {
 		t.Fatalf("fault count is %d after a long period without faults, expected 1", faulty.faultCount)
 	}
@@ -86,7 +86,7 @@ func TestLateNodeIsPreferredToUnreachableNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	set.nodes[0].recordFault(unreachableAvoidance)
-	set.nodes[1].recordLateness()
+	set.nodes[1].recordFault(lateAvoidance)
 	for start := range uint64(2) {
 		if selected := set.selectNode(start); selected != set.nodes[1] {
 			t.Errorf("search from %d selected %s, expected the late node %s", start, selected.url, set.nodes[1].url)

@@ -94,10 +94,12 @@ func TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock(t *testing.T) {
 	for name, test := range map[string]struct {
 		changeResults              func(api.ProvisionalResult) results
 		withholdsProof, skipProofs bool
+		threshold                  Percent
 		expectedDelay              time.Duration
 	}{
-		"honest nodes": {changeResults: keepResult},
-		"lost block":   {changeResults: loseBlock, expectedDelay: reportDelay},
+		"honest nodes":     {changeResults: keepResult},
+		"higher threshold": {changeResults: keepResult, threshold: 40},
+		"lost block":       {changeResults: loseBlock, expectedDelay: reportDelay},
 		"lost block and its replacement": {changeResults: func(result api.ProvisionalResult) results {
 			return append(loseBlock(result), result)
 		}},
@@ -128,7 +130,7 @@ func TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock(t *testing.T) {
 				var result Result
 				for paymentID := range uint64(2) {
 					time.Sleep(reportDelay)
-					result = client.Submit(t.Context(), signTransfer(network.Chain, 0, paymentID, 1), SubmitOptions{})
+					result = client.Submit(t.Context(), signTransfer(network.Chain, 0, paymentID, 1), SubmitOptions{Threshold: test.threshold})
 				}
 				delay, stats := time.Since(*network.orderedAt.Load()), client.GetStats()
 				expectResult(t, result, StatusFinal, "")

@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net/http/httptrace"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -43,33 +45,27 @@ type bidiStream = connect.BidiStreamForClient[bulrushv1.SubmitStreamRequest, bul
 // The first failure of a call with transfers ends all calls. The submitter's mutex guards the fields from queue on.
 type submitStream struct {
 	target *node
-	cancel context.CancelCauseFunc
 	wake   chan struct{}
 	// duplexCall is nil until the node has responded on it.
 	duplexCall atomic.Pointer[bidiStream]
-	// batchCallCount is the number of open SubmitBatch calls.
-	batchCallCount atomic.Int32
 
 	// queue holds the unwritten attempts in order, and closed ones that are skipped.
-	queue       []*attempt
-	queuedCount int
-	written     map[uint64]*attempt
-	nextTag     uint64
+	queue   []*attempt
+	written map[uint64]*attempt
+	nextTag uint64
 }
 
 func (s *submitter) enqueueAttempt(queued *attempt) {
 	stream := s.streams[queued.target]
 	if stream == nil {
-		ctx, cancel := context.WithCancelCause(s.client.lifetime)
-		stream = &submitStream{target: queued.target, cancel: cancel, wake: make(chan struct{}, 1), written: map[uint64]*attempt{}}
+		stream = &submitStream{target: queued.target, wake: make(chan struct{}, 1), written: map[uint64]*attempt{}}
 		s.streams[queued.target] = stream
-		go s.runStream(ctx, stream)
+		go s.runStream(stream)
 	}
-	if len(stream.queue) > 2*stream.queuedCount+maxBatchCount {
+	if len(stream.queue) > 2*queued.target.attemptCount+maxBatchCount {
 		stream.queue = slices.DeleteFunc(stream.queue, func(other *attempt) bool { return other.isClosed })
 	}
 	queued.stream, stream.queue = stream, append(stream.queue, queued)
-	stream.queuedCount++
 	select {
 	case stream.wake <- struct{}{}:
 	default:
@@ -77,25 +73,26 @@ func (s *submitter) enqueueAttempt(queued *attempt) {
 }
 
 func (a *attempt) detachFromStream() {
-	if a.stream != nil && a.isWritten {
+	if a.stream != nil && a.isConnected != nil {
 		delete(a.stream.written, a.tag)
-	} else if a.stream != nil {
-		a.stream.queuedCount--
 	}
 	a.stream = nil
 }
 
 // runStream sends batches until a call fails or the stream is idle, and then fails the attempts that it holds.
-func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
-	var calls sync.WaitGroup
-	calls.Go(func() {
-		for s.runDuplexCall(ctx, stream); waitForDuration(ctx, duplexRetryDelay) == nil; {
-			s.runDuplexCall(ctx, stream)
+func (s *submitter) runStream(stream *submitStream) {
+	calls, ctx := errgroup.WithContext(s.client.lifetime)
+	calls.SetLimit(2 + maxBatchCallCount)
+	calls.Go(func() (err error) {
+		for err == nil {
+			if err = s.runDuplexCall(ctx, stream); err == nil {
+				err = waitForDuration(ctx, duplexRetryDelay)
+			}
 		}
+		return err
 	})
-	s.writeBatches(ctx, stream, &calls)
-	calls.Wait()
-	err := context.Cause(ctx)
+	calls.Go(func() error { return s.writeBatches(ctx, stream, calls) })
+	err := calls.Wait()
 
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
@@ -108,23 +105,19 @@ func (s *submitter) runStream(ctx context.Context, stream *submitStream) {
 	} else {
 		stream.target.recordFault(unreachableAvoidance)
 	}
-	for _, open := range stream.written {
-		stream.queue = append(stream.queue, open)
-	}
-	for _, open := range stream.queue {
-		if open.isClosed {
-			continue
-		}
+	for _, open := range slices.AppendSeq(stream.queue, maps.Values(stream.written)) {
 		failed := failure{status: StatusRefused, reason: ReasonUnreachable, err: err}
-		if open.isWritten && open.isConnected.Load() {
+		if open.isConnected != nil && open.isConnected.Load() {
 			failed.status = StatusUnknown
 		}
-		s.handleFailure(open, failed)
+		if !open.isClosed {
+			s.handleFailure(open, failed)
+		}
 	}
 }
 
-// runDuplexCall opens a SubmitStream call with an empty request. If the node responds, the call carries all later batches.
-func (s *submitter) runDuplexCall(ctx context.Context, stream *submitStream) {
+// runDuplexCall opens a SubmitStream call with an empty request. If the node responds, the call carries all later batches. Otherwise it returns nil.
+func (s *submitter) runDuplexCall(ctx context.Context, stream *submitStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	call := stream.target.getService().SubmitStream(ctx)
 	defer func() {
@@ -135,19 +128,16 @@ func (s *submitter) runDuplexCall(ctx context.Context, stream *submitStream) {
 	pingTimer := time.AfterFunc(pingTimeout, cancel)
 	_ = call.Send(new(bulrushv1.SubmitStreamRequest))
 	if _, err := call.Receive(); !pingTimer.Stop() || err != nil {
-		return
+		return nil
 	}
 	stream.duplexCall.Store(call)
 	for {
 		message, err := call.Receive()
-		if errors.Is(err, io.EOF) {
-			err = errStreamEnded
-		} else if err == nil {
+		if err == nil {
 			err = s.handleMessage(stream, message)
 		}
 		if err != nil {
-			stream.cancel(err)
-			return
+			return fmt.Errorf("%w: %w", errStreamEnded, err)
 		}
 	}
 }
@@ -180,120 +170,83 @@ func (s *submitter) runBatchCall(ctx context.Context, stream *submitStream, mess
 	return nil
 }
 
-// writeBatches returns once ctx has ended. It adds its goroutines to calls.
-func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, calls *sync.WaitGroup) {
-	idleTimer := time.NewTimer(streamIdleTimeout)
-	defer idleTimer.Stop()
+// writeBatches returns an error once the stream has failed or is idle. It adds the SubmitBatch calls to calls.
+func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, calls *errgroup.Group) error {
 	for ctx.Err() == nil {
-		select {
-		case <-stream.wake:
-		case <-idleTimer.C:
-			s.retireStream(stream)
-		case <-ctx.Done():
-		}
-		for count := s.writeBatch(ctx, stream, calls); count > 0; count = s.writeBatch(ctx, stream, calls) {
-			if count < maxBatchCount {
-				_ = waitForDuration(ctx, s.getBatchInterval()) // The next writeBatch checks ctx.
+		isConnected := new(atomic.Bool)
+		message, interval := s.takeBatch(stream, isConnected)
+		switch call := stream.duplexCall.Load(); {
+		case message == nil:
+			select {
+			case <-stream.wake:
+			case <-ctx.Done():
+			case <-time.After(streamIdleTimeout):
+				if s.retireStream(stream) {
+					return errStreamEnded
+				}
+			}
+			continue
+		case call == nil:
+			calls.Go(func() error { return s.runBatchCall(ctx, stream, message, isConnected) })
+		default:
+			isConnected.Store(true)
+			// After io.EOF, Receive reports the cause.
+			if err := call.Send(message); err != nil && !errors.Is(err, io.EOF) {
+				return err
 			}
 		}
-		idleTimer.Reset(streamIdleTimeout)
-	}
-}
-
-// writeBatch returns the number of transfers that it has sent. That is 0 if none is queued or the stream has ended.
-func (s *submitter) writeBatch(ctx context.Context, stream *submitStream, calls *sync.WaitGroup) int {
-	// Waiting here, not in a call, lets the next batch grow.
-	for stream.duplexCall.Load() == nil && stream.batchCallCount.Load() == maxBatchCallCount && ctx.Err() == nil {
-		_ = waitForDuration(ctx, s.getBatchInterval())
-	}
-	if ctx.Err() != nil {
-		return 0
-	}
-	isConnected := new(atomic.Bool)
-	message := s.takeBatch(stream, isConnected)
-	if message == nil {
-		return 0
-	}
-	if call := stream.duplexCall.Load(); call != nil {
-		isConnected.Store(true)
-		if err := call.Send(message); err != nil && !errors.Is(err, io.EOF) {
-			stream.cancel(err) // After io.EOF, Receive reports the cause.
+		if len(message.GetTransfers()) < maxBatchCount*transfer.Size {
+			_ = waitForDuration(ctx, interval) // The loop checks ctx.
 		}
-	} else {
-		stream.batchCallCount.Add(1)
-		calls.Go(func() {
-			if err := s.runBatchCall(ctx, stream, message, isConnected); err != nil {
-				stream.cancel(err)
-			}
-			stream.batchCallCount.Add(-1)
-		})
 	}
-	return len(message.GetTransfers()) / transfer.Size
+	return context.Cause(ctx)
 }
 
-func (s *submitter) getBatchInterval() time.Duration {
+// retireStream removes the stream if its node holds no attempt.
+func (s *submitter) retireStream(stream *submitStream) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return min(max(s.hedging.delay/batchIntervalsPerHedge, minBatchInterval), maxBatchInterval)
-}
-
-// retireStream ends the stream if it holds no attempt.
-func (s *submitter) retireStream(stream *submitStream) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if stream.queuedCount == 0 && len(stream.written) == 0 {
+	if stream.target.attemptCount == 0 {
 		delete(s.streams, stream.target)
-		stream.cancel(nil)
 	}
+	return stream.target.attemptCount == 0
 }
 
-// takeBatch moves queued attempts of one threshold into a message. It returns nil if there are none.
-func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) *bulrushv1.SubmitStreamRequest {
+// takeBatch moves queued attempts of one threshold into a message, which is nil if there are none, and returns the time until the next.
+func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) (*bulrushv1.SubmitStreamRequest, time.Duration) {
 	s.mutex.Lock()
-	defer s.unlockAndDeliverResults()
-	if stream.queuedCount == 0 {
-		stream.queue = nil
-		return nil
-	}
+	defer s.mutex.Unlock()
+	withPath, withProofs := !s.client.skipProofs, s.usesInlineProofs()
 	message := &bulrushv1.SubmitStreamRequest{
-		FirstTag: stream.nextTag, WithPath: !s.client.skipProofs, Transfers: make([]byte, 0, min(stream.queuedCount, maxBatchCount)*transfer.Size),
+		FirstTag: stream.nextTag, WithPath: withPath, WithSummitProofs: withProofs, WithProvisionalResults: withPath && !withProofs,
+		Transfers: make([]byte, 0, min(len(stream.queue), maxBatchCount)*transfer.Size),
 	}
-	message.WithSummitProofs = s.usesInlineProofs()
 	var deadline time.Time
 	stream.queue = slices.DeleteFunc(stream.queue, func(queued *attempt) bool {
 		current := queued.submission
-		if queued.isClosed {
-			return true
-		}
-		if len(message.Transfers) == cap(message.Transfers) || (len(message.Transfers) > 0 && uint32(current.threshold) != message.ThresholdPercent) {
-			return false
+		if queued.isClosed || len(message.Transfers) == cap(message.Transfers) || (len(message.Transfers) > 0 && uint32(current.threshold) != message.ThresholdPercent) {
+			return queued.isClosed
 		}
 		message.Transfers, message.ThresholdPercent = current.transfer.Append(message.Transfers), uint32(current.threshold)
 		if current.deadline.After(deadline) {
 			deadline = current.deadline
 		}
-		queued.tag, queued.isWritten, stream.written[stream.nextTag] = stream.nextTag, true, queued
-		queued.isConnected = isConnected
-		// Higher thresholds take more than the first proof.
-		if message.WithProvisionalResults = message.WithPath && !message.WithSummitProofs && current.threshold <= DefaultThreshold; message.WithProvisionalResults {
-			queued.provisionalAllowance = maxProvisionalCount
-		}
+		queued.tag, queued.isConnected, stream.written[stream.nextTag] = stream.nextTag, isConnected, queued
 		stream.nextTag++
-		stream.queuedCount--
 		return true
 	})
+	if len(message.Transfers) == 0 {
+		return nil, 0
+	}
 	message.TimeoutMs = convert.ToMilliseconds(min(max(time.Until(deadline), time.Millisecond), api.MaxTimeout))
-	return message
+	return message, min(max(s.hedging.delay/batchIntervalsPerHedge, minBatchInterval), maxBatchInterval)
 }
 
 // handleMessage returns an error for an invalid message.
 func (s *submitter) handleMessage(stream *submitStream, message *bulrushv1.SubmitStreamResponse) error {
 	responses, err := convert.DecodeList(message.GetResults(), "results", convert.DecodeTaggedResult)
-	if err != nil {
-		return markMalformed(err)
-	}
-	provisionalResults, err := convert.DecodeList(message.GetProvisionalResults(), "provisional_results", convert.DecodeProvisionalResult)
-	if err != nil {
+	provisionalResults, provisionalErr := convert.DecodeList(message.GetProvisionalResults(), "provisional_results", convert.DecodeProvisionalResult)
+	if err := cmp.Or(err, provisionalErr); err != nil {
 		return markMalformed(err)
 	}
 	if err := s.cacheInlineProofs(stream, message); err != nil {
@@ -311,8 +264,6 @@ func (s *submitter) handleMessage(stream *submitStream, message *bulrushv1.Submi
 	for index, result := range message.GetResults() {
 		if responded := stream.written[result.GetTag()]; responded != nil {
 			s.handleResponse(responded, &responses[index], leader)
-		} else if index == 0 || responses[index].Height != responses[index-1].Height {
-			s.handleRedundantResult(&responses[index], stream.target, leader)
 		}
 	}
 	for index, result := range message.GetProvisionalResults() {

@@ -143,6 +143,21 @@ func changeResults(ledger *rpctest.Chain, change func(*api.Result)) *faultyBacke
 	}}
 }
 
+// The keys of a retired set can sign only commits with old times.
+func TestBlockBeforeTheWindowProvesNoResult(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		later := ledger.SignTransfer(0, 0, 1)
+		later.ExpiresAt += 10 * rpctest.WindowSeconds
+		id := later.Sign(ledger.Network.ChainID, rpctest.DeriveKey("account", 0))
+		ledger.Order(later)
+		result, err := ledger.LookupTransfer(t.Context(), id, DefaultThreshold, true)
+		expectNoError(t, err)
+		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: respondToAll(result)})
+		expectResult(t, client.Submit(t.Context(), Transfer(later), SubmitOptions{MaxRefusals: 1}), StatusUnknown, ReasonInvalidProof)
+	})
+}
+
 func TestNodeCannotFalsifyTheTimeOrTheFee(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		ledger := rpctest.NewChain(t, "test")

@@ -53,18 +53,16 @@ type attempt struct {
 	startedAt  time.Time
 	// knownHeight is the submitter's at startedAt.
 	knownHeight Height
-	// stream holds the attempt until it has a response, under tag once isWritten is set.
-	stream    *submitStream
-	tag       uint64
-	isWritten bool
-	// isConnected, which the attempts of one message share, is set once that has a connection. Until then the node has not received it.
+	// stream holds the attempt until it has a response, under tag once it is written.
+	stream *submitStream
+	tag    uint64
+	// isConnected is nil until the attempt is written, and false until its message has a connection. Until then the node has not received it.
 	isConnected *atomic.Bool
 	// claim waits in group for the proof of its height.
-	claim    *api.Result
-	group    *claimGroup
-	isClosed bool
-	// provisionalAllowance is the number of further provisional results that are examined.
-	provisionalAllowance int
+	claim            *api.Result
+	group            *claimGroup
+	isClosed         bool
+	provisionalCount int
 }
 
 type completion struct {
@@ -106,8 +104,6 @@ type submitter struct {
 	earlyResultAt time.Time
 	// expiryClaims wait for a query.
 	expiryClaims map[expiryClaimKey][]*attempt
-	// prefetchedHeights holds, by threshold, the highest height whose proof was requested ahead.
-	prefetchedHeights [MaxThreshold + 1]Height
 	// validatorNodes holds, by validator index, the node that says it is that validator.
 	validatorNodes    map[uint32]*node
 	validatorSearchAt time.Time
@@ -225,7 +221,7 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 		case open.route == nil:
 		case len(open.prunedNodes) > 0 && reason == ReasonTimeout:
 			s.finishSubmission(open, buildResult(StatusUnknown, ReasonPruned, nil))
-		case open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isWritten }):
+		case open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isConnected != nil }):
 			s.finishSubmission(open, buildResult(StatusUnknown, reason, nil))
 		case reason == ReasonCanceled:
 			s.finishSubmission(open, buildResult(StatusRefused, reason, nil))

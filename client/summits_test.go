@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -72,26 +71,5 @@ func TestForgedSummitProofIsRejected(t *testing.T) {
 	client.Close()
 	if result := <-results; result.Status != StatusUnknown {
 		t.Errorf("result is %+v, expected status %q", result, StatusUnknown)
-	}
-}
-
-func TestBusyClientRequestsTheNextProofAhead(t *testing.T) {
-	runInVirtualTime(t, checkNextProofIsRequested)
-}
-
-func checkNextProofIsRequested(t *testing.T) {
-	backend := &summitBackend{Chain: rpctest.NewChain(t, "test")}
-	backends := []api.Backend{backend, backend, backend, backend, backend}
-	client, _ := startClient(t, backend.Chain, Config{FanOut: len(backends)}, backends...)
-	// These stay in flight, because their window has not begun.
-	for _, early := range signTransfers(backend.Chain, 1, maxInlineProofTransfers+1) {
-		early.ExpiresAt += 2 * rpctest.WindowSeconds
-		early.Sign(backend.Network.ChainID, getAccountKey(1))
-		client.SubmitAsync(early, SubmitOptions{}, func(Result) {})
-	}
-	expectResult(t, client.Submit(t.Context(), signTransfer(backend.Chain, 0, 0, 1), SubmitOptions{}), StatusFinal, "")
-	backend.Order(backend.SignTransfer(0, 1, 1))
-	if synctest.Wait(); client.commits.findCommit(2, DefaultThreshold) == nil {
-		t.Error("height 2 is not proved, expected a request without a claim")
 	}
 }

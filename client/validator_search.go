@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,36 +10,18 @@ import (
 )
 
 const (
-	// maxCollectorCalls limits the collectors that are called for one height. Each entry node may name one.
-	maxCollectorCalls = 3
-	// maxProvisionalLead is the distance above the last final result up to which a height causes calls.
-	maxProvisionalLead = 16
 	// validatorSearchInterval is the least time between two searches. A client may lack the URLs of some validators for good.
 	validatorSearchInterval = time.Minute
 	maxValidatorSearchCalls = 8
 )
 
-// callCollector leaves a request for the group's proof at the validator that source expects to have it first.
-func (s *submitter) callCollector(group *claimGroup, source *node, index ValidatorIndex) {
-	if slices.Contains(group.sources, source) || len(group.sources) == maxCollectorCalls || group.key.height > s.knownHeight+maxProvisionalLead {
-		return
-	}
-	collector := s.validatorNodes[uint32(index)]
-	if collector == nil && time.Since(s.validatorSearchAt) >= validatorSearchInterval {
+// findValidator returns the node that says it has index, or nil.
+func (s *submitter) findValidator(index uint32) *node {
+	if s.validatorNodes[index] == nil && time.Since(s.validatorSearchAt) >= validatorSearchInterval {
 		s.validatorSearchAt = time.Now()
 		go s.searchValidators()
 	}
-	if collector == nil || slices.Contains(group.collectors, collector) || collector.isAvoided(time.Now()) {
-		return
-	}
-	group.sources, group.collectors = append(group.sources, source), append(group.collectors, collector)
-	go s.requestEarlyProof(group.ctx, group.key, func(ctx context.Context) (*provedCommit, error) {
-		proved, err := s.client.fetchCommit(ctx, collector, group.key.height, group.key.threshold)
-		if errors.Is(err, ErrInvalid) {
-			s.client.nodes.recordInvalidResponse(collector)
-		}
-		return proved, err
-	})
+	return s.validatorNodes[index]
 }
 
 // searchValidators asks each node without a validator index for one. Submission streams reveal only those of entry nodes.
