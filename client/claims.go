@@ -124,7 +124,7 @@ func (s *submitter) handleProvisionalClaim(claiming *attempt, result *api.Provis
 		return
 	}
 	claiming.provisionalCount++
-	group := s.addClaim(claiming, &api.Result{Status: api.StatusFinal, Outcome: result.Outcome, Height: result.Height, Index: result.Index, Inclusion: api.Inclusion{Path: result.Path}})
+	group := s.addClaim(claiming, &api.Result{Status: StatusFinal, Outcome: result.Outcome, Height: result.Height, Index: result.Index, Inclusion: api.Inclusion{Path: result.Path}})
 	if group == nil || len(group.sources) == maxEarlyQueryCount || slices.Contains(group.sources, claiming.target) || result.Height > s.knownHeight+maxProvisionalLead {
 		return
 	}

@@ -22,7 +22,7 @@ var (
 // GetFailureReason returns the reason that a node gave for not serving a query, or else ReasonUnreachable.
 func GetFailureReason(err error) Reason {
 	if unavailable, found := errors.AsType[*api.UnavailableError](err); found {
-		return Reason(unavailable.Reason)
+		return unavailable.Reason
 	}
 	if connect.CodeOf(err) == connect.CodeResourceExhausted {
 		return ReasonOverloaded

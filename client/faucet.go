@@ -88,11 +88,11 @@ func (c *Client) requestGrant(ctx context.Context, target *node, recipient Addre
 	claim, err := convert.DecodeResult(response.GetResult())
 	switch {
 	case err != nil:
-	case claim.Status == api.StatusRefused && !claim.Reason.IsRetryable():
-		claim.Status = api.StatusUnknown // Only a submission verifies such a refusal.
-	case claim.Status == api.StatusExpired:
-		claim.Status, claim.Reason = api.StatusUnknown, api.ReasonTimeout // The expiry has no proof.
-	case claim.Status == api.StatusFinal:
+	case claim.Status == StatusRefused && !claim.Reason.IsRetryable():
+		claim.Status = StatusUnknown // Only a submission verifies such a refusal.
+	case claim.Status == StatusExpired:
+		claim.Status, claim.Reason = StatusUnknown, ReasonTimeout // The expiry has no proof.
+	case claim.Status == StatusFinal:
 		signed, err := convert.DecodeTransfer(response.GetTransfer())
 		signed.Recipient = recipient
 		claim.ID = signed.ComputeID(c.network.ChainID)

@@ -33,13 +33,13 @@ func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent)
 	request := &bulrushv1.LookupTransferRequest{Id: id.String(), ThresholdPercent: uint32(threshold), WithPath: !c.skipProofs}
 	result, err := searchTransfer(ctx, c, bindMethod(service.LookupTransfer, request, func(ctx context.Context, target *node, response *bulrushv1.LookupTransferResponse) (Result, error) {
 		claim, err := convert.DecodeResult(response.GetResult())
-		if claim.ID = id; err != nil || claim.Status != api.StatusFinal {
+		if claim.ID = id; err != nil || claim.Status != StatusFinal {
 			return Result{}, cmp.Or(markMalformed(err), errPending)
 		}
 		return c.proveResult(ctx, &claim, threshold, target)
 	}))
 	if errors.Is(err, errPending) {
-		return exportResult(&api.Result{ID: id, Status: api.StatusUnknown, Reason: api.ReasonPending}, nil), nil
+		return exportResult(&api.Result{ID: id, Status: StatusUnknown, Reason: ReasonPending}, nil), nil
 	}
 	return result, err
 }

@@ -19,12 +19,12 @@ type failure struct {
 
 func (s *submitter) handleResponse(responded *attempt, response *api.Result, leader *node) {
 	responded.detachFromStream()
-	if response.Status == api.StatusFinal {
+	if response.Status == StatusFinal {
 		s.handleFinalClaim(responded, response, leader)
 		return
 	}
 	s.leaveClaimGroup(responded)
-	switch failed := (failure{status: Status(response.Status), reason: Reason(response.Reason), retryAfter: response.RetryAfter}); {
+	switch failed := (failure{status: response.Status, reason: response.Reason, retryAfter: response.RetryAfter}); {
 	case failed.status == StatusExpired:
 		s.handleExpiryClaim(responded)
 	case failed.reason == ReasonFeeTooLow && s.findDefect(responded.submission) == "":
@@ -63,13 +63,11 @@ func (s *submitter) handleRefusal(responded *attempt, failed failure) {
 			s.finishSubmission(current, buildResult(status, reason, target))
 			return
 		}
-		s.client.nodes.recordInvalidResponse(target)
-		failed.err = fmt.Errorf("%w response: the transfer is valid for chain id %s, but was refused with %s; the node may run another chain",
-			ErrInvalid, s.client.network.ChainID, failed.reason)
-		failed.reason = ReasonInvalidProof
+		fallthrough
 	case ReasonInvalidProof, ReasonCanceled, ReasonUnreachable:
 		s.client.nodes.recordInvalidResponse(target)
-		failed.reason, failed.err = ReasonInvalidProof, fmt.Errorf("%w response: only a client reports the reason %s", ErrInvalid, failed.reason)
+		failed.reason, failed.err = ReasonInvalidProof, fmt.Errorf("%w response: no node of chain %s refuses the transfer with %s; this one may run another chain",
+			ErrInvalid, s.client.network.ChainID, failed.reason)
 	case ReasonNoQuorum, ReasonCatchingUp, ReasonHalted:
 		target.pauseRequests(maxRetryAfter)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -147,14 +148,12 @@ func changeResults(ledger *rpctest.Chain, change func(*api.Result)) *faultyBacke
 func TestBlockBeforeTheWindowProvesNoResult(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		ledger := rpctest.NewChain(t, "test")
-		later := ledger.SignTransfer(0, 0, 1)
-		later.ExpiresAt += 10 * rpctest.WindowSeconds
-		id := later.Sign(ledger.Network.ChainID, rpctest.DeriveKey("account", 0))
-		ledger.Order(later)
-		result, err := ledger.LookupTransfer(t.Context(), id, DefaultThreshold, true)
-		expectNoError(t, err)
-		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: respondToAll(result)})
-		expectResult(t, client.Submit(t.Context(), Transfer(later), SubmitOptions{MaxRefusals: 1}), StatusUnknown, ReasonInvalidProof)
+		client, _ := startClient(t, ledger, Config{}, nil)
+		client.network.Parameters.ExpiryWindowSeconds = 1
+		result := client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{MaxRefusals: 1})
+		if expectResult(t, result, StatusUnknown, ReasonInvalidProof); !strings.Contains(result.Err.Error(), "before the window") {
+			t.Errorf("the error is %v, expected one about the window", result.Err)
+		}
 	})
 }
 

@@ -32,6 +32,10 @@ type (
 	Timestamp = types.Timestamp
 	// Reference is up to 32 bytes of UTF-8 text. String returns it, and UnmarshalText sets it.
 	Reference = types.Reference
+	// Status is the way in which a submission ended.
+	Status = types.Status
+	// Reason explains StatusRefused and StatusUnknown.
+	Reason = types.Reason
 	// Position identifies an entry in the finalized order, by its Height and its Index in that block.
 	Position = types.Position
 	// PrunedError reports a read below a node's retention, or in a gap of its blocks.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // Limits and defaults of a submission.
@@ -19,74 +20,36 @@ const (
 	MaxTimeout = 5 * time.Minute
 )
 
-// Status is the way in which a submission ended.
-type Status string
-
-const (
-	// StatusFinal means that the transfer is saved, with its position and outcome.
-	StatusFinal Status = "final"
-	// StatusExpired means that the transfer was not ordered before its expiry, and never will be.
-	StatusExpired Status = "expired"
-	// StatusRefused means that the node did not accept the transfer in this attempt. Another attempt may have succeeded.
-	StatusRefused Status = "refused"
-	// StatusUnknown means that this attempt ended without a result. Resending the same bytes is safe.
-	StatusUnknown Status = "unknown"
-)
+// Status is the way in which an attempt ended.
+type Status = types.Status
 
 // Reason explains a refused or unknown status.
-type Reason string
+type Reason = types.Reason
 
-// Reasons of a refusal that a retry cannot change.
+// The values of Status, and those of Reason that a node reports.
 const (
-	// ReasonInvalidSignature reports a signature that fails for this chain id.
-	ReasonInvalidSignature Reason = "invalid_signature"
-	// ReasonInvalidTransfer reports a field that no valid transfer can have.
-	ReasonInvalidTransfer Reason = "invalid_transfer"
-	// ReasonInvalidRecipient reports a recipient without an account whose address no key can have.
-	ReasonInvalidRecipient Reason = "invalid_recipient"
-	// ReasonFeeTooLow reports a MaxFee below the network's fee.
-	ReasonFeeTooLow Reason = "fee_too_low"
+	StatusFinal             = types.StatusFinal
+	StatusExpired           = types.StatusExpired
+	StatusRefused           = types.StatusRefused
+	StatusUnknown           = types.StatusUnknown
+	ReasonInvalidSignature  = types.ReasonInvalidSignature
+	ReasonInvalidTransfer   = types.ReasonInvalidTransfer
+	ReasonInvalidRecipient  = types.ReasonInvalidRecipient
+	ReasonFeeTooLow         = types.ReasonFeeTooLow
+	ReasonUnknownSender     = types.ReasonUnknownSender
+	ReasonUnknownRecipient  = types.ReasonUnknownRecipient
+	ReasonNotYetValid       = types.ReasonNotYetValid
+	ReasonInsufficientFunds = types.ReasonInsufficientFunds
+	ReasonUncoveredLimit    = types.ReasonUncoveredLimit
+	ReasonOverloaded        = types.ReasonOverloaded
+	ReasonUpgrading         = types.ReasonUpgrading
+	ReasonNoQuorum          = types.ReasonNoQuorum
+	ReasonCatchingUp        = types.ReasonCatchingUp
+	ReasonHalted            = types.ReasonHalted
+	ReasonTimeout           = types.ReasonTimeout
+	ReasonPending           = types.ReasonPending
+	ReasonPruned            = types.ReasonPruned
 )
-
-// Reasons of a refusal after which a retry can succeed.
-const (
-	// ReasonUnknownSender reports a sender that has no account.
-	ReasonUnknownSender Reason = "unknown_sender"
-	// ReasonUnknownRecipient reports a recipient that was given without a checksum and has no account.
-	ReasonUnknownRecipient Reason = "unknown_recipient"
-	// ReasonNotYetValid reports an expiry that is more than the window ahead of the node's block time.
-	ReasonNotYetValid Reason = "not_yet_valid"
-	// ReasonInsufficientFunds reports a sender that cannot pay the fee beside its pending transfers,
-	// or the amount on a network without a fee. No block would order the transfer.
-	ReasonInsufficientFunds Reason = "insufficient_funds"
-	// ReasonUncoveredLimit reports too many pending transfers that the sender's balance does not cover.
-	ReasonUncoveredLimit Reason = "uncovered_limit"
-	// ReasonOverloaded reports a full pool or an exceeded rate limit.
-	ReasonOverloaded Reason = "overloaded"
-	// ReasonUpgrading reports that the chain has no block of rules version 2 yet.
-	ReasonUpgrading Reason = "upgrading"
-	// ReasonNoQuorum reports that the node reaches too little weight to finalize.
-	ReasonNoQuorum Reason = "no_quorum"
-	// ReasonCatchingUp reports that the node is behind the network.
-	ReasonCatchingUp Reason = "catching_up"
-	// ReasonHalted reports that the node has stopped finalizing or is shutting down.
-	ReasonHalted Reason = "halted"
-)
-
-// Reasons of an unknown status.
-const (
-	// ReasonTimeout reports that the transfer was not final within the timeout.
-	ReasonTimeout Reason = "timeout"
-	// ReasonPending reports, in a look-up, a transfer that is not final yet.
-	ReasonPending Reason = "pending"
-	// ReasonPruned reports that the transfer is final or expired, and that the node lacks the data for its result.
-	ReasonPruned Reason = "pruned"
-)
-
-// IsRetryable reports whether resending a transfer that was refused for this reason can succeed.
-func (r Reason) IsRetryable() bool {
-	return r != ReasonInvalidSignature && r != ReasonInvalidTransfer && r != ReasonInvalidRecipient && r != ReasonFeeTooLow
-}
 
 // BuildConnectionID combines the hash of a client's address, in the upper half, with a connection's serial number.
 func BuildConnectionID(clientHash, serialNumber uint64) uint64 {
