@@ -23,7 +23,7 @@ type BalanceProof struct {
 	At time.Time
 	// Opening is the state before Entries, or nil.
 	Opening *Account
-	// Since, unless it is zero, is the first block time that Entries cover.
+	// Since is the first block time that the Entries of a statement cover.
 	Since time.Time
 	// Entries lead from Opening to Account.
 	Entries []HistoryEntry
@@ -39,14 +39,11 @@ func (b *BalanceProof) getThreshold() Percent { return b.threshold }
 
 func exportBalance(network *chain.Network, balance *proof.Balance, statement *proof.Statement, threshold Percent) *BalanceProof {
 	exported := &BalanceProof{
-		Account: exportAccount(network, balance.Address, &statement.Closing), Address: balance.Address,
-		At: exportTime(balance.Closing.Time), Entries: exportHistoryEntries(network, statement.Entries),
-		Balances: slices.Clone(statement.Balances), verified: balance, statement: statement, threshold: threshold,
+		Account: exportAccount(network, balance.Address, &statement.Closing), Address: balance.Address, At: exportTime(balance.Closing.Time), Since: exportTime(statement.Since),
+		Entries: exportHistoryEntries(network, statement.Entries), Balances: slices.Clone(statement.Balances), verified: balance, statement: statement, threshold: threshold,
 	}
 	if balance.Opening != nil {
-		if exported.Opening = new(exportAccount(network, balance.Address, &statement.Opening)); balance.Opening.Time != 0 {
-			exported.Since = (balance.Opening.Time + 1).ToTime()
-		}
+		exported.Opening = new(exportAccount(network, balance.Address, &statement.Opening))
 	}
 	return exported
 }
@@ -76,7 +73,7 @@ func buildCutoff(instant time.Time, offset time.Duration) proof.Cutoff {
 
 // proveCutoffs completes balance, which has its address and the times of its cutoffs. A result can come with ErrStale.
 func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *BalanceProof, err error) {
-	var earlier, later provedState
+	var earlier, later, nearest provedState
 	if balance.Opening != nil {
 		if earlier, _, err = c.encloseCutoff(ctx, balance.Address, balance.Opening); err != nil {
 			return nil, err
@@ -89,10 +86,8 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 			return nil, staleErr
 		}
 		later, balance.Closing.Height = latest.state, latest.state.Height
-	} else if balance.Opening != nil {
-		_, later, err = c.encloseCutoff(ctx, balance.Address, &balance.Closing)
-	} else {
-		earlier, later, err = c.encloseCutoff(ctx, balance.Address, &balance.Closing)
+	} else if nearest, later, err = c.encloseCutoff(ctx, balance.Address, &balance.Closing); balance.Opening == nil {
+		earlier = nearest
 	}
 	if count := later.EntryCount - earlier.EntryCount; err == nil && balance.Opening != nil && count > proof.MaxStatementLength {
 		return nil, fmt.Errorf("the account has %d entries from height %d to %d, expected at most %d; shorten the period, or list its history",

@@ -67,13 +67,6 @@ func (c *chainClock) recordTime(certified Timestamp) clockReading {
 	return c.reading
 }
 
-// observeCommit takes the time of any certified commit, so that a busy client needs no query.
-func (c *chainClock) observeCommit(certified Timestamp) {
-	if c.agreesWithLocalClock(certified) {
-		c.recordTime(certified)
-	}
-}
-
 func (c *Client) getExpiryWindow() time.Duration {
 	return Parameters(c.network.Parameters).GetExpiryWindow()
 }
@@ -81,23 +74,29 @@ func (c *Client) getExpiryWindow() time.Duration {
 // GetBlockTime returns the time of a recent certified block. Most calls need no query. If that time is far from the local
 // clock, as in a stall, it waits until the time advances, and returns the latest of three nodes. It fails after DefaultTimeout.
 func (c *Client) GetBlockTime(ctx context.Context) (time.Time, error) {
-	reading, err := c.readChainClock(ctx)
+	reading, err := c.readChainClock(ctx, SubmitOptions{MaxRefusals: 1})
 	return exportTime(reading.certified), err
 }
 
-func (c *Client) readChainClock(ctx context.Context) (clockReading, error) {
+// readChainClock repeats a failed query until options.Timeout, unless options.MaxRefusals is set.
+func (c *Client) readChainClock(ctx context.Context, options SubmitOptions) (_ clockReading, err error) {
 	if reading, isRecent := c.chainClock.getReading(); isRecent {
 		return reading, nil
 	}
-	// The query outlives ctx, because other payments may wait for it.
-	responses := c.chainClock.queries.DoChan("", func() (any, error) { return c.queryChainClock() })
-	select {
-	case response := <-responses:
-		reading, _ := response.Val.(clockReading)
-		return reading, response.Err
-	case <-ctx.Done():
-		return clockReading{}, fmt.Errorf("%w: %w", ErrNoBlockTime, context.Cause(ctx))
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(max(options.Timeout, 0), c.getExpiryWindow()+DefaultTimeout))
+	defer cancel()
+	for retryCount := 0; ctx.Err() == nil; retryCount++ {
+		// The query outlives ctx, because other payments may wait for it.
+		select {
+		case response := <-c.chainClock.queries.DoChan("", func() (any, error) { return c.queryChainClock() }):
+			if err = response.Err; err == nil || options.MaxRefusals > 0 || c.lifetime.Err() != nil {
+				return response.Val.(clockReading), err
+			}
+			_ = waitForDuration(ctx, c.submitter.retryDelay<<min(retryCount, maxBackoffShift)) // The loop checks ctx.
+		case <-ctx.Done():
+		}
 	}
+	return clockReading{}, errors.Join(fmt.Errorf("%w: %w", ErrNoBlockTime, context.Cause(ctx)), err)
 }
 
 func (c *Client) queryChainClock() (clockReading, error) {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 const (
@@ -76,8 +77,8 @@ func newClient(inspector *Inspector, config Config) (*Client, error) {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
 	client := &Client{Inspector: inspector, network: history.GetGenesis(), verifier: history.GetVerifier(), skipProofs: config.SkipProofs}
-	client.epochs, client.chainClock.window = newEpochTracker(history, config.Network.Anchor), client.getExpiryWindow()
-	client.submitter = newSubmitter(client, config)
+	client.epochs = &epochTracker{history: history, isAnchorExplicit: config.Network.Anchor.isExplicit(), confirmedAt: types.NewTimestamp(config.Network.Anchor.ConfirmedAt)}
+	client.chainClock.window, client.submitter = client.getExpiryWindow(), newSubmitter(client, config)
 	return client, nil
 }
 

@@ -122,8 +122,9 @@ func (c *Client) cacheCommitChain(ctx context.Context, source *node, message *bu
 	}
 	signed := commitChain.GetSignedCommit()
 	if reached >= DefaultThreshold {
-		c.chainClock.observeCommit(signed.Time)
-		c.epochs.extendTrust(signed.Time)
+		if c.epochs.extendTrust(signed.Time); c.chainClock.agreesWithLocalClock(signed.Time) {
+			c.chainClock.recordTime(signed.Time) // So a busy client needs no query for the time.
+		}
 	}
 	return c.commits.addCommits(append(commitChain.Commits, *signed), reached), nil
 }

@@ -89,15 +89,12 @@ type depositReader struct {
 	yield     func(DepositPage, error) bool
 }
 
-// yieldPage yields the deposits among entries, which include all from r.next up to next.
+// yieldPage yields the deposits among entries, which include all from r.next up to next, some perhaps twice.
 func (r *depositReader) yieldPage(entries []api.HistoryEntry, next Position) error {
 	entries = slices.DeleteFunc(entries, func(entry api.HistoryEntry) bool {
 		return !proof.IsDeposit(&entry.Entry, r.isSelected) || entry.IsBefore(r.next) || !entry.IsBefore(next)
 	})
-	slices.SortFunc(entries, func(a, b api.HistoryEntry) int { return a.Compare(b.Position) })
-	// A transfer between two of the addresses is in both histories.
-	entries = slices.CompactFunc(entries, func(a, b api.HistoryEntry) bool { return a.Position == b.Position })
-	if r.next = next; !r.yield(DepositPage{exportHistoryEntries(r.getLatestNetwork(), entries), next}, nil) {
+	if r.next = next; !r.yield(DepositPage{exportHistoryEntries(r.getLatestNetwork(), sortEntries(entries)), next}, nil) {
 		return errVisitStopped
 	}
 	return nil

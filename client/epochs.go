@@ -95,10 +95,6 @@ type epochTracker struct {
 	forkErr error
 }
 
-func newEpochTracker(history *membership.History, anchor Anchor) *epochTracker {
-	return &epochTracker{history: history, isAnchorExplicit: anchor.isExplicit(), confirmedAt: types.NewTimestamp(anchor.ConfirmedAt)}
-}
-
 // extendTrust takes a time at which trusted validators were current.
 func (t *epochTracker) extendTrust(confirmedAt Timestamp) {
 	t.mutex.Lock()

@@ -124,8 +124,5 @@ func decodePaymentFile(contents []byte) (PaymentRecord, error) {
 	if file.Version != paymentFileVersion || file.Transfer.ExpiresAt == 0 {
 		return PaymentRecord{}, fmt.Errorf("it has version %d and expires_at %d, expected version %d and a transfer", file.Version, file.Transfer.ExpiresAt, paymentFileVersion)
 	}
-	if err := file.verifyTransfer(sigverify.New()); err != nil {
-		return PaymentRecord{}, err
-	}
-	return file.PaymentRecord, nil
+	return file.PaymentRecord, file.verifyTransfer(sigverify.New())
 }

@@ -28,17 +28,13 @@ type frontierPoint struct {
 
 // hedgePolicy tells from recent latencies when a transfer is late, and whether its node or the network is the cause.
 type hedgePolicy struct {
-	delay, minDelay, maxDelay, median, lowerQuartile time.Duration
-	samples                                          [latencySampleCount]time.Duration
-	sampleCount, skippedCount                        int
+	delay, median, lowerQuartile time.Duration
+	samples                      [latencySampleCount]time.Duration
+	sampleCount, skippedCount    int
 	// recent holds the last samples without a hedge. They raise every estimate, or a sudden load would make each node look late.
 	recent [minSampleCount]time.Duration
 	// frontier ascends in both fields.
 	frontier []frontierPoint
-}
-
-func newHedgePolicy() hedgePolicy {
-	return hedgePolicy{delay: initialHedgeDelay, minDelay: minHedgeDelay, maxDelay: maxHedgeDelay}
 }
 
 func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int, isHedged bool) {
@@ -65,7 +61,7 @@ func (h *hedgePolicy) recordLatency(start, end time.Time, inFlightCount int, isH
 	}
 	slices.Sort(recent[:])
 	h.lowerQuartile, h.median = max(h.lowerQuartile, recent[0]), max(h.median, recent[minSampleCount/2-1])
-	h.delay = min(max(max(sorted[len(sorted)*3/4], h.median)*3/2, h.minDelay), h.maxDelay)
+	h.delay = min(max(max(sorted[len(sorted)*3/4], h.median)*3/2, minHedgeDelay), maxHedgeDelay)
 }
 
 func (h *hedgePolicy) extendFrontier(start, end time.Time) {
@@ -97,16 +93,11 @@ func (h *hedgePolicy) computeExcess(start, end time.Time) time.Duration {
 	return max(0, min(h.getOvertakenTime(start, end), end.Sub(start)-h.lowerQuartile))
 }
 
-// isOvertaken reports whether a transfer that was sent at sentAt is clearly behind those of other nodes.
-func (h *hedgePolicy) isOvertaken(sentAt, now time.Time) bool {
-	return h.getOvertakenTime(sentAt, now) > h.delay/4
-}
-
 // getDelay returns the delay before a further hedge. A threshold above the default takes more rounds.
 func (h *hedgePolicy) getDelay(hedgeCount int, threshold Percent) time.Duration {
 	shift := min(max(hedgeCount-1, 0), 6)
 	if threshold > DefaultThreshold {
 		shift++
 	}
-	return min(h.delay<<shift, h.maxDelay)
+	return min(h.delay<<shift, maxHedgeDelay)
 }

@@ -30,7 +30,7 @@ func (s *submitter) sendHedges(now time.Time) {
 		switch hedgeAt := s.getHedgeTime(late); {
 		case hedgeAt.After(now):
 			s.hedges.scheduleSubmission(late, hedgeAt)
-		case s.hedging.isOvertaken(late.sentAt, now) || len(s.routes) < minComparableRoutes:
+		case s.hedging.getOvertakenTime(late.sentAt, now) > s.hedging.delay/4 || len(s.routes) < minComparableRoutes:
 			s.leaveLateNode(late, now)
 		case now.Sub(s.stallHedgeAt) >= s.hedging.delay/stallHedgesPerDelay:
 			s.stallHedgeAt = now

@@ -30,10 +30,8 @@ const (
 	maxCachedEntryCount = 1 << 17
 )
 
-// queryArchives returns the first successful response to a call that few nodes support.
-func queryArchives[T any](ctx context.Context, c *Client, call nodeCall[T]) (T, error) {
-	return runQuery(ctx, c.Inspector, queryPolicy{count: confirmationCount, callsEveryNode: true}, call)
-}
+// archivePolicy is that of a call that few nodes support.
+var archivePolicy = queryPolicy{count: confirmationCount, callsEveryNode: true}
 
 // segmentReader downloads the entries of address between two proved states. It takes all of them
 // from one URL, so that a wrong count shows which one is faulty, unless that archive reports a gap.
@@ -55,7 +53,7 @@ func (r *segmentReader) readEntries(ctx context.Context) ([]api.HistoryEntry, er
 	if r.earlier.EntryCount == r.later.EntryCount {
 		return nil, nil
 	}
-	return queryArchives(ctx, r.client, r.readFromNode)
+	return runQuery(ctx, r.client.Inspector, archivePolicy, r.readFromNode)
 }
 
 // readFromNode verifies each page while it requests the next.
@@ -101,10 +99,14 @@ func (r *segmentReader) readFromNode(ctx context.Context, target *node) ([]api.H
 func (r *segmentReader) mergePartialEntries(entries []api.HistoryEntry) []api.HistoryEntry {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.partialEntries = slices.Concat(r.partialEntries, entries)
-	slices.SortFunc(r.partialEntries, func(a, b api.HistoryEntry) int { return a.Compare(b.Position) })
-	r.partialEntries = slices.CompactFunc(r.partialEntries, func(a, b api.HistoryEntry) bool { return a.Position == b.Position })
+	r.partialEntries = sortEntries(slices.Concat(r.partialEntries, entries))
 	return r.partialEntries
+}
+
+// sortEntries also removes repeated entries.
+func sortEntries(entries []api.HistoryEntry) []api.HistoryEntry {
+	slices.SortFunc(entries, func(a, b api.HistoryEntry) int { return a.Compare(b.Position) })
+	return slices.CompactFunc(entries, func(a, b api.HistoryEntry) bool { return a.Position == b.Position })
 }
 
 // fetchEntries returns the entries that a count includes, and the start of the next page.
@@ -113,11 +115,9 @@ func (r *segmentReader) fetchEntries(ctx context.Context, target *node, from api
 		Address: r.address.String(), From: convert.EncodePosition(&from), ToHeight: uint64(r.later.Height),
 		Limit: api.MaxHistoryLimit, WithPath: true, ThresholdPercent: uint32(DefaultThreshold),
 	})
-	if err != nil {
+	entries, decodingErr := convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry)
+	if err = cmp.Or(err, markMalformed(decodingErr)); err != nil {
 		return nil, nil, err
-	}
-	if entries, err = convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry); err != nil {
-		return nil, nil, markMalformed(err)
 	}
 	if response.GetNext() != nil {
 		next = new(convert.DecodePosition(response.GetNext()))
@@ -156,17 +156,15 @@ func (c *Client) verifyEntries(ctx context.Context, source *node, threshold Perc
 	proofs, ctx := errgroup.WithContext(ctx)
 	proofs.SetLimit(maxOpenProofGroupCount)
 	for _, group := range groups {
-		proofs.Go(func() (err error) {
-			var proved *provedCommit
-			for index := 0; index < len(group) && err == nil; index++ {
-				if proved == nil || proved.commit.Height != group[index].Height {
-					proved, err = c.proveCommit(ctx, group[index].Height, threshold, source, nil)
-				}
-				if err == nil {
-					err = verify(&proved.commit, group[index])
+		proofs.Go(func() error {
+			for _, entry := range group {
+				if proved, err := c.proveCommit(ctx, entry.Height, threshold, source, nil); err != nil {
+					return err
+				} else if err := verify(&proved.commit, entry); err != nil {
+					return err
 				}
 			}
-			return err
+			return nil
 		})
 	}
 	return proofs.Wait()

@@ -74,9 +74,7 @@ func (c *Client) findLatestReport(ctx context.Context, query latestQuery) (lates
 		var latest latestReport
 		if latest, proofErr = c.proveHighestReport(ctx, query, reports); latest.source == nil {
 			for _, report := range reports {
-				if !slices.Contains(excluded, report.source) {
-					excluded = append(excluded, report.source)
-				}
+				excluded = append(excluded, report.source)
 			}
 			continue
 		}
@@ -109,14 +107,17 @@ func (c *Client) collectReports(ctx context.Context, query latestQuery, excluded
 		return err
 	}
 	// A third of the time remains for the reports without a wait.
-	waitContext, cancel := context.WithTimeout(ctx, getRemainingTime(ctx)*2/3)
+	timeout := DefaultTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(time.Until(deadline), timeout)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout*2/3)
 	defer cancel()
 	if waitErr = addReports(waitContext, true); waitErr != nil && len(reports) > 0 {
 		return nil, nil, waitErr
 	}
 	if len(reports) < min(policy.count, confirmationCount) {
-		timeout := heightProofTimeout
-		if len(reports) > 0 {
+		if timeout = heightProofTimeout; len(reports) > 0 {
 			timeout = defaultStragglerTimeout
 		}
 		immediateContext, cancel := context.WithTimeout(ctx, timeout)
@@ -127,14 +128,6 @@ func (c *Client) collectReports(ctx context.Context, query latestQuery, excluded
 		return nil, nil, waitErr
 	}
 	return reports, waitErr, c.checkInterruption(ctx)
-}
-
-// getRemainingTime returns the time until the deadline of ctx, and at most DefaultTimeout.
-func getRemainingTime(ctx context.Context) time.Duration {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		return min(time.Until(deadline), DefaultTimeout)
-	}
-	return DefaultTimeout
 }
 
 // proveHighestReport returns the highest report that has a proof, if any, and the errors of the higher ones. A false height

@@ -9,7 +9,7 @@ import (
 )
 
 func TestHedgeDelayFollowsLatencyAndIgnoresASlowMinority(t *testing.T) {
-	policy, now := newHedgePolicy(), time.Now()
+	policy, now := hedgePolicy{}, time.Now()
 	for _, test := range []struct{ latency, expected time.Duration }{
 		{500 * time.Millisecond, 750 * time.Millisecond}, {2 * time.Second, 3 * time.Second}, {time.Millisecond, minHedgeDelay}, {time.Minute, maxHedgeDelay},
 	} {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -116,7 +117,7 @@ type submitter struct {
 func newSubmitter(client *Client, config Config) *submitter {
 	return &submitter{
 		client: client, fanOut: config.FanOut, retryDelay: cmp.Or(config.RetryDelay, defaultRetryDelay), maxInFlight: cmp.Or(config.MaxInFlight, defaultMaxInFlight),
-		hedges: newPacedQueue(), retries: newPacedQueue(), entries: entrySelector{nodes: client.nodes}, hedging: newHedgePolicy(),
+		hedges: newPacedQueue(), retries: newPacedQueue(), entries: entrySelector{nodes: client.nodes}, hedging: hedgePolicy{delay: initialHedgeDelay},
 		routes: map[Address]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{},
 		expiryClaims: map[expiryClaimKey][]*attempt{}, validatorNodes: map[uint32]*node{},
 	}
@@ -133,15 +134,17 @@ func (s *submitter) unlockAndDeliverResults() {
 	}
 }
 
-func (s *submitter) startSubmissions(submissions ...*submission) {
+func (s *submitter) startSubmissions(ctx context.Context, submissions ...*submission) {
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
 	for _, started := range submissions {
 		switch {
-		case s.isClosed:
-			s.completions = append(s.completions, completion{started.deliver, s.client.buildRefusal(started.transfer, ReasonCanceled, nil)})
+		case s.isClosed, ctx.Err() != nil:
+			s.addCompletion(started, buildResult(StatusRefused, ReasonCanceled, nil))
+		case started.lastErr != nil:
+			s.addCompletion(started, buildResult(StatusRefused, ReasonInvalidTransfer, nil))
 		case s.stats.InFlightCount >= s.maxInFlight:
-			s.completions = append(s.completions, completion{started.deliver, s.client.buildRefusal(started.transfer, ReasonOverloaded, nil)})
+			s.addCompletion(started, buildResult(StatusRefused, ReasonOverloaded, nil))
 		default:
 			s.startSubmission(started, time.Now())
 		}
@@ -205,6 +208,10 @@ func (s *submitter) finishSubmission(finished *submission, result Result) {
 	finished.route = nil
 	finished.version++
 	s.stats.InFlightCount--
+	s.addCompletion(finished, result)
+}
+
+func (s *submitter) addCompletion(finished *submission, result Result) {
 	result.ID, result.Transfer, result.SendCount = finished.id, finished.transfer, finished.sendCount
 	if !result.IsTerminal() {
 		result.Err = finished.lastErr

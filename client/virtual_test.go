@@ -49,7 +49,7 @@ func streamVirtualBlocks(t *testing.T, to Height, timeout time.Duration, pageFun
 	}
 	history, err := importNetwork(parseNetwork(t, rpctest.NewChain(t, "test")))
 	expectNoError(t, err)
-	client := &Client{Inspector: &Inspector{nodes: nodes, lifetime: t.Context()}, epochs: newEpochTracker(history, Anchor{}), skipProofs: true}
+	client := &Client{Inspector: &Inspector{nodes: nodes, lifetime: t.Context()}, epochs: &epochTracker{history: history}, skipProofs: true}
 	preferFirstNode(client)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()

@@ -122,7 +122,7 @@ func (w *Wallet) signPayment(ctx context.Context, payment Payment, options Submi
 	if err := cmp.Or(err, payment.Validate(Parameters(network.Parameters))); err != nil {
 		return Transfer{}, err
 	}
-	reading, err := w.waitForChainClock(ctx, options)
+	reading, err := w.client.readChainClock(ctx, options)
 	if err == nil && options.Threshold <= MaxThreshold {
 		err = w.client.checkThreshold(ctx, options.Threshold)
 	}
@@ -136,33 +136,11 @@ func (w *Wallet) signPayment(ctx context.Context, payment Payment, options Submi
 		Sender: sender, Recipient: payment.Recipient, Amount: payment.Amount, Reference: reference, MaxFee: w.client.getLatestNetwork().Parameters.TransferFee,
 		PaymentID: binary.BigEndian.Uint64(paymentID[:]), ExpiresAt: payment.computeExpiry(reading, w.client.getExpiryWindow()),
 	}
-	if err := signed.validateFields(); err != nil {
-		return Transfer{}, err
+	if err = signed.validateFields(); err == nil {
+		_, err = signed.SignWith(network.ChainID, w.signer)
 	}
-	if _, err := signed.SignWith(network.ChainID, w.signer); err != nil {
+	if err != nil {
 		return Transfer{}, err
 	}
 	return signed, nil
-}
-
-// waitForChainClock repeats a failed query until options.Timeout, unless options.MaxRefusals is set.
-func (w *Wallet) waitForChainClock(ctx context.Context, options SubmitOptions) (clockReading, error) {
-	if reading, isRecent := w.client.chainClock.getReading(); isRecent {
-		return reading, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(max(options.Timeout, 0), w.client.getExpiryWindow()+DefaultTimeout))
-	defer cancel()
-	var previousErr error
-	for retryCount := 0; ; retryCount++ {
-		reading, err := w.client.readChainClock(ctx)
-		switch {
-		case err == nil, options.MaxRefusals > 0, w.client.lifetime.Err() != nil:
-			return reading, err
-		case ctx.Err() != nil:
-			return reading, errors.Join(err, previousErr)
-		case waitForDuration(ctx, w.client.submitter.retryDelay<<min(retryCount, maxBackoffShift)) != nil:
-			return reading, errors.Join(context.Cause(ctx), err)
-		}
-		previousErr = err
-	}
 }

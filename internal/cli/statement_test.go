@@ -38,6 +38,9 @@ func TestStatementAddsUpAndVerifiesOffline(t *testing.T) {
 	if rows := strings.Split(output, "\n"); err != nil || len(rows) != 6 || rows[1] != times[1]+",1,,,opening_balance,,,,,,1000010" || !strings.HasSuffix(rows[2], ",10,1,'=b,1000020") {
 		t.Errorf("the CSV is %q with error %v", output, err)
 	}
+	if output, err := f.runCommand("statement", f.payee, "--node", f.url, "--csv"); !strings.Contains(output, "\n"+times[0]+",0,,,opening_balance,") {
+		t.Errorf("the CSV without --since is %q with error %v, expected the time of the first block at its opening", output, err)
+	}
 	f.expectError("omit --until", "statement", f.payee, "--node", f.url, "--until", "2999-01-01")
 	f.expectError("an earlier --since", "statement", f.payee, "--node", f.url, "--since", "2999-01-01")
 	f.expectError("is after --until", "statement", f.payee, "--node", f.url, "--since", times[1], "--until", times[0])

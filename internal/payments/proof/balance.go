@@ -31,7 +31,9 @@ type Cutoff struct {
 // Statement is what a Balance shows. Without an opening cutoff, only Closing is set.
 type Statement struct {
 	Opening, Closing accountproof.Account
-	Entries          []api.HistoryEntry
+	// Since is the first block time that Entries cover.
+	Since   chain.Timestamp
+	Entries []api.HistoryEntry
 	// Balances has the balance after each of Entries.
 	Balances []uint64
 }
@@ -46,6 +48,9 @@ func (b *Balance) ListHeights() []chain.Height {
 		if cutoff != nil && cutoff.Time != 0 {
 			heights = append(heights, max(cutoff.Height, 1), cutoff.Height+1)
 		}
+	}
+	if b.Opening != nil {
+		heights = append(heights, b.Opening.Height+1)
 	}
 	for index := range b.Entries {
 		heights = append(heights, b.Entries[index].Height)
@@ -67,7 +72,11 @@ func (b *Balance) Verify(network *chain.Network, commits map[chain.Height]*chain
 	if statement.Opening, err = b.deriveState(network, commits, *b.Opening, earlier, statement.Closing, earlier); err != nil {
 		return nil, err
 	}
+	if statement.Since = b.Opening.Time + 1; b.Opening.Time == 0 {
+		statement.Since = commits[b.Opening.Height+1].Time
+	}
 	account := statement.Opening
+	statement.Entries = make([]api.HistoryEntry, 0, len(b.Entries))
 	for _, entry := range b.Entries {
 		if b.Opening.Height < entry.Height && entry.Height <= b.Closing.Height {
 			applyEntry(&account, b.Address, &entry, GetTransferFee(network, &entry))
