@@ -2,7 +2,6 @@ package client
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 )
 
@@ -20,11 +19,8 @@ const (
 	// One retry delay after a refusal, a node gets one in probeDivisor more transfers than
 	// it held then. That excess grows about eight times in each further delay.
 	probeDivisor = 8
-	// The network is overloaded while overloadedFraction of about the last overloadSampleCount
-	// responses say so, and for blockedDuration after no node had space for the backlog.
-	overloadedFraction  = 0.25
-	overloadSampleCount = 1024
-	blockedDuration     = 500 * time.Millisecond
+	// The network counts as overloaded for blockedDuration after no node had space for the backlog.
+	blockedDuration = 500 * time.Millisecond
 )
 
 // nodeWindow limits the open attempts at one node. The submitter's mutex guards it.
@@ -54,13 +50,10 @@ func (w *nodeWindow) hasSpace(next *submission, now time.Time) bool {
 	return float64(w.attemptCount+1-w.heldCount) <= float64(1+w.heldCount/probeDivisor)*growth
 }
 
-func (s *submitter) isOverloaded(now time.Time) bool {
-	return s.overloadLevel > overloadedFraction || now.Sub(s.blockedAt) < blockedDuration
-}
+func (s *submitter) isOverloaded(now time.Time) bool { return now.Sub(s.blockedAt) < blockedDuration }
 
-// recordOverload counts a refusal for lack of capacity, against the network and against the node.
+// recordOverload counts a refusal for lack of capacity.
 func (s *submitter) recordOverload(target *node, retryAfter time.Duration) {
-	s.overloadLevel += (1 - s.overloadLevel) / overloadSampleCount
 	target.refusedAt, target.heldCount = time.Now(), target.attemptCount
 	target.retryDelay = max(s.retryDelay, min(retryAfter, maxRetryAfter), s.hedging.median/2)
 	target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
@@ -104,17 +97,12 @@ func (s *submitter) findSpace(next *submission, now time.Time) *node {
 		return target
 	}
 	s.rankNodes(now)
-	preferred := s.entries.preferred
-	start := rand.N(max(1, len(preferred)))
-	for offset := range preferred {
-		if candidate := preferred[(start+offset)%len(preferred)]; candidate.hasSpace(next, now) && !candidate.isAvoided(now) {
-			if candidate.attemptCount == 0 && now.Sub(target.refusedAt) < probeInterval {
-				// This node may be full too, or silent, so only results open its window.
-				candidate.size = minWindow
-			}
-			next.route.entry, next.route.enteredAt = candidate, now
-			return candidate
+	found := findUsableNode(s.entries.preferred, now, func(candidate *node) bool { return candidate.hasSpace(next, now) })
+	if found != nil {
+		if found.attemptCount == 0 && now.Sub(target.refusedAt) < probeInterval {
+			found.size = minWindow // This node may be full too, or silent, so only results open its window.
 		}
+		next.route.entry, next.route.enteredAt = found, now
 	}
-	return nil
+	return found
 }

@@ -152,25 +152,21 @@ func (r *depositReader) requestSelection(ctx context.Context, target *node, with
 
 // readSelection yields the next page of one node.
 func (r *depositReader) readSelection(ctx context.Context) error {
-	type page struct {
-		entries []api.HistoryEntry
-		next    Position
-	}
 	policy := queryPolicy{preferred: &r.readNode, hedgeDelay: depositWaitTime + blockHedgeDelay}
 	from := *r // A canceled call may still read it.
-	received, err := queryStream(ctx, r.Client, policy, func(ctx context.Context, target *node) (page, error) {
+	received, err := queryStream(ctx, r.Client, policy, func(ctx context.Context, target *node) (api.HistoryPage, error) {
 		response, err := from.requestSelection(ctx, target, true)
 		next := convert.DecodePosition(response.GetNext())
 		if err != nil || !from.next.IsBefore(next) {
-			return page{}, cmp.Or(err, errNoNewBlock)
+			return api.HistoryPage{}, cmp.Or(err, errNoNewBlock)
 		}
 		entries, err := convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry)
-		return page{entries, next}, cmp.Or(markMalformed(err), r.verifyEntries(ctx, target, r.threshold, entries, func(commit *chain.Commit, entry *api.HistoryEntry) error {
+		return api.HistoryPage{Entries: entries, Next: &next}, cmp.Or(markMalformed(err), r.verifyEntries(ctx, target, r.threshold, entries, func(commit *chain.Commit, entry *api.HistoryEntry) error {
 			return proof.VerifyDeposit(r.network.ChainID, commit, r.isSelected, entry)
 		}))
 	})
 	if err != nil {
 		return err
 	}
-	return r.yieldPage(received.entries, received.next)
+	return r.yieldPage(received.Entries, *received.Next)
 }

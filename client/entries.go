@@ -177,40 +177,37 @@ func (e *entrySelector) selectFirstEntry(now time.Time, isStalled bool) *node {
 	return e.selectEntry(now, time.Time{})
 }
 
-// takeProbe returns a random node that isEligible accepts and whose probe is due, or nil.
-func (e *entrySelector) takeProbe(now time.Time, isEligible func(*node) bool) *node {
-	nodes := e.nodes.nodes
-	start := rand.N(len(nodes))
-	for offset := range min(len(nodes), candidateCount) {
-		candidate := nodes[(start+offset)%len(nodes)]
-		if now.Sub(candidate.probedAt) >= probeInterval && !candidate.isAvoided(now) && isEligible(candidate) {
-			candidate.probedAt = now
+// findUsableNode returns the first of candidates, from a random one on, that is not avoided and that isEligible accepts, or nil.
+func findUsableNode(candidates []*node, now time.Time, isEligible func(*node) bool) *node {
+	start := rand.N(max(1, len(candidates)))
+	for offset := range candidates {
+		if candidate := candidates[(start+offset)%len(candidates)]; isEligible(candidate) && !candidate.isAvoided(now) {
 			return candidate
 		}
 	}
 	return nil
 }
 
+// takeProbe returns a random node that isEligible accepts and whose probe is due, or nil.
+func (e *entrySelector) takeProbe(now time.Time, isEligible func(*node) bool) *node {
+	probed := findUsableNode(e.nodes.nodes, now, func(candidate *node) bool {
+		return now.Sub(candidate.probedAt) >= probeInterval && isEligible(candidate)
+	})
+	if probed != nil {
+		probed.probedAt = now
+	}
+	return probed
+}
+
 // selectEntry returns the less busy of two preferred nodes with a final result at or after aliveAt.
 // Without one it returns a random node, because the preferred ones may have failed together.
 // It returns one of excluded only if there is no other node.
 func (e *entrySelector) selectEntry(now, aliveAt time.Time, excluded ...*node) *node {
-	var alive *node
-	start := rand.N(max(1, len(e.preferred)))
-	for offset := range len(e.preferred) {
-		candidate := e.preferred[(start+offset)%len(e.preferred)]
-		switch {
-		case slices.Contains(excluded, candidate) || candidate.isAvoided(now) || candidate.progressAt.Before(aliveAt):
-		case alive == nil:
-			alive = candidate
-		case candidate.attemptCount < alive.attemptCount:
-			return candidate
-		default:
-			return alive
-		}
+	isAlive := func(candidate *node) bool {
+		return !slices.Contains(excluded, candidate) && !candidate.progressAt.Before(aliveAt)
 	}
-	if alive != nil {
-		return alive
+	if first, second := findUsableNode(e.preferred, now, isAlive), findUsableNode(e.preferred, now, isAlive); first != nil && second != nil {
+		return slices.MinFunc([]*node{first, second}, func(a, b *node) int { return a.attemptCount - b.attemptCount })
 	}
 	return cmp.Or(e.nodes.selectNode(rand.Uint64(), excluded...), e.nodes.selectNode(rand.Uint64()))
 }

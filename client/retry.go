@@ -42,7 +42,6 @@ func (s *submitter) startRetries(now time.Time) {
 
 // recordSuccess follows a final or expired result. The first after an outage makes every retry due, at the pace of the tokens.
 func (s *submitter) recordSuccess(finished *submission, now time.Time) {
-	s.overloadLevel -= s.overloadLevel / overloadSampleCount
 	if finished.refusalCount > 0 {
 		s.retries.tokens += retriesPerResentResult
 	} else {

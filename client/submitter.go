@@ -91,9 +91,7 @@ type submitter struct {
 	archive *node
 	// progressAt is the time of the last terminal result, and stallHedgeAt that of the last hedge without a suspected node.
 	progressAt, stallHedgeAt time.Time
-	// overloadLevel is the moving fraction of the responses with ReasonOverloaded.
-	overloadLevel float64
-	entries       entrySelector
+	entries                  entrySelector
 	// knownHeight is the highest height of a final result.
 	knownHeight Height
 	// blockTime is the latest time of a result.
