@@ -130,7 +130,7 @@ func (c *Client) GetActivationNonce(ctx context.Context, address Address) (uint6
 // activation. Without needsEarlier, a missing earlier state is zero, which has the right EntryCount for height 0.
 func (c *Client) findEnclosingStates(ctx context.Context, address Address, height Height, needsEarlier bool) (earlier, later provedState, _ error) {
 	request := &bulrushv1.GetAccountProofsRequest{Address: address.String(), Height: uint64(height)}
-	states, err := runQuery(ctx, c.Inspector, archivePolicy, func(ctx context.Context, target *node) (states [2]provedState, _ error) {
+	states, err := runQuery(ctx, c.Inspector, c.getArchivePolicy(), func(ctx context.Context, target *node) (states [2]provedState, _ error) {
 		response, err := callMethod(ctx, target, service.GetAccountProofs, request)
 		for index, message := range []*bulrushv1.AccountProof{response.GetEarlier(), response.GetLater()} {
 			if err == nil && (message != nil || index == 1) {

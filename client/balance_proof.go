@@ -97,12 +97,16 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 		reader := segmentReader{client: c, address: balance.Address, earlier: &earlier.Account, later: &later.Account, keepsPaths: true, onProgress: func() {}}
 		balance.Entries, err = reader.readEntries(ctx)
 	}
-	heights, commits := balance.ListHeights(), map[Height]*chain.Commit{}
-	for index := 0; index < len(heights) && err == nil; index++ {
-		commits[heights[index]], err = c.fetchProvedCommit(ctx, heights[index])
-	}
 	if err != nil {
 		return nil, err
+	}
+	commits := map[Height]*chain.Commit{}
+	for _, height := range balance.ListHeights() {
+		proved, err := c.proveCommit(ctx, height, DefaultThreshold, nil, c.archiveNode.Load())
+		if err != nil {
+			return nil, err
+		}
+		commits[height] = &proved.commit
 	}
 	statement, err := balance.Verify(c.getLatestNetwork(), commits)
 	if err != nil {

@@ -67,10 +67,6 @@ func (c *chainClock) recordTime(certified Timestamp) clockReading {
 	return c.reading
 }
 
-func (c *Client) getExpiryWindow() time.Duration {
-	return Parameters(c.network.Parameters).GetExpiryWindow()
-}
-
 // GetBlockTime returns the time of a recent certified block. Most calls need no query. If that time is far from the local
 // clock, as in a stall, it waits until the time advances, and returns the latest of three nodes. It fails after DefaultTimeout.
 func (c *Client) GetBlockTime(ctx context.Context) (time.Time, error) {
@@ -83,7 +79,7 @@ func (c *Client) readChainClock(ctx context.Context, options SubmitOptions) (_ c
 	if reading, isRecent := c.chainClock.getReading(); isRecent {
 		return reading, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(max(options.Timeout, 0), c.getExpiryWindow()+DefaultTimeout))
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(max(options.Timeout, 0), c.chainClock.window+DefaultTimeout))
 	defer cancel()
 	for retryCount := 0; ctx.Err() == nil; retryCount++ {
 		// The query outlives ctx, because other payments may wait for it.

@@ -78,7 +78,7 @@ func newClient(inspector *Inspector, config Config) (*Client, error) {
 	}
 	client := &Client{Inspector: inspector, network: history.GetGenesis(), verifier: history.GetVerifier(), skipProofs: config.SkipProofs}
 	client.epochs = &epochTracker{history: history, isAnchorExplicit: config.Network.Anchor.isExplicit(), confirmedAt: types.NewTimestamp(config.Network.Anchor.ConfirmedAt)}
-	client.chainClock.window, client.submitter = client.getExpiryWindow(), newSubmitter(client, config)
+	client.chainClock.window, client.submitter = config.Network.Parameters.GetExpiryWindow(), newSubmitter(client, config)
 	return client, nil
 }
 

@@ -138,7 +138,7 @@ func (p *provedCommit) verifyResult(network *chain.Network, result *api.Result) 
 
 // proveResult applies verifyResult to a final result that source has reported, unless proofs are skipped.
 func (c *Client) proveResult(ctx context.Context, result *api.Result, threshold Percent, source *node) (_ Result, err error) {
-	if !c.skipProofs {
+	if !c.skipProofs && result.Status == StatusFinal {
 		var proved *provedCommit
 		if proved, err = c.proveCommit(ctx, result.Height, threshold, source, nil); err == nil {
 			err = proved.verifyResult(c.getLatestNetwork(), result)

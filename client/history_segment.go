@@ -30,8 +30,10 @@ const (
 	maxCachedEntryCount = 1 << 17
 )
 
-// archivePolicy is that of a call that few nodes support.
-var archivePolicy = queryPolicy{count: confirmationCount, callsEveryNode: true}
+// getArchivePolicy returns the policy of a call that few nodes support.
+func (c *Client) getArchivePolicy() queryPolicy {
+	return queryPolicy{preferred: &c.archiveNode, count: confirmationCount, callsEveryNode: true}
+}
 
 // segmentReader downloads the entries of address between two proved states. It takes all of them
 // from one URL, so that a wrong count shows which one is faulty, unless that archive reports a gap.
@@ -53,7 +55,7 @@ func (r *segmentReader) readEntries(ctx context.Context) ([]api.HistoryEntry, er
 	if r.earlier.EntryCount == r.later.EntryCount {
 		return nil, nil
 	}
-	return runQuery(ctx, r.client.Inspector, archivePolicy, r.readFromNode)
+	return runQuery(ctx, r.client.Inspector, r.client.getArchivePolicy(), r.readFromNode)
 }
 
 // readFromNode verifies each page while it requests the next.

@@ -349,6 +349,10 @@ func TestHistoryReachesTheOnlyArchiveAmongManyValidators(t *testing.T) {
 		if expectHeight(t, heightReaders["history"], client, 3, nil); time.Since(startTime) > 2*defaultStragglerTimeout {
 			t.Errorf("the history took %s, expected at most %s", time.Since(startTime), 2*defaultStragglerTimeout)
 		}
+		findNode(client, 0).pausedUntil, startTime = time.Time{}, time.Now()
+		if _, err := collectHistory(t.Context(), client, HistoryRange{Address: getTestAddress(1)}); err != nil || time.Since(startTime) != 0 {
+			t.Errorf("the next history took %s with error %v, expected the archive as its first node", time.Since(startTime), err)
+		}
 	})
 }
 

@@ -15,12 +15,12 @@ import (
 
 // Inspector makes the queries that have no proof and so need no genesis. A Client includes an Inspector.
 type Inspector struct {
-	nodes       *nodeSet
-	transport   *protocolTransport
-	readNode    atomic.Pointer[node]
-	lifetime    context.Context
-	endLifetime context.CancelFunc
-	maxBlockAge time.Duration
+	nodes                 *nodeSet
+	transport             *protocolTransport
+	readNode, archiveNode atomic.Pointer[node]
+	lifetime              context.Context
+	endLifetime           context.CancelFunc
+	maxBlockAge           time.Duration
 }
 
 // NewInspector uses only config.Nodes, config.TLSConfig and config.MaxBlockAge.
@@ -102,22 +102,11 @@ func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, 
 	return nil, fmt.Errorf("%w: the nodes have different chain ids, such as %s and %s", ErrInvalid, networks[0].ChainID, networks[1].ChainID)
 }
 
-// ChangeRefusal is a node's reason for not accepting a change. It has no proof.
-type ChangeRefusal struct {
-	// Cause is a word such as replayed, expired, under_signed or no_active_quorum, and Detail is a sentence.
-	Cause, Detail string
-}
-
-// Error returns the cause and the detail.
-func (r *ChangeRefusal) Error() string {
-	return (&membership.Refusal{Cause: membership.Cause(r.Cause), Detail: r.Detail}).Error()
-}
-
-// SubmitChange offers an encoded, signed change to up to three nodes, and returns a *ChangeRefusal if all that
-// respond refuse it. The change takes effect with the transition that contains it.
+// SubmitChange offers an encoded, signed change to up to three nodes. If all that respond refuse it, the error
+// has the reason of one, without a proof. The change takes effect with the transition that contains it.
 func (i *Inspector) SubmitChange(ctx context.Context, change []byte) error {
-	call := bindMethod(service.SubmitChange, &bulrushv1.SubmitChangeRequest{Change: change}, func(_ context.Context, _ *node, response *bulrushv1.SubmitChangeResponse) (*ChangeRefusal, error) {
-		return &ChangeRefusal{response.GetRefusalCause(), response.GetRefusalDetail()}, nil
+	call := bindMethod(service.SubmitChange, &bulrushv1.SubmitChangeRequest{Change: change}, func(_ context.Context, _ *node, response *bulrushv1.SubmitChangeResponse) (*membership.Refusal, error) {
+		return &membership.Refusal{Cause: membership.Cause(response.GetRefusalCause()), Detail: response.GetRefusalDetail()}, nil
 	})
 	refusals, err := collectResponses(ctx, i, queryPolicy{count: confirmationCount}, nil, call)
 	for _, refusal := range refusals {

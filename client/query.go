@@ -38,7 +38,7 @@ var (
 // queryPolicy tells a query which nodes to call and when. A zero field selects its default.
 type queryPolicy struct {
 	// preferred holds the node to call first, and receives the node that responded. Random quick nodes follow, and the hedge
-	// delay doubles each time. Without it, the order is fixed, so that consecutive queries agree, and the delay is constant.
+	// delay doubles each time. Without it, or with callsEveryNode, the order is fixed, so that consecutive queries agree, and the delay is constant.
 	preferred *atomic.Pointer[node]
 	// pinned, if set, is called besides those, even if it is avoided, and no hedge cancels it. fallback is called first after a failure or a hedge delay.
 	pinned, fallback *node
@@ -105,11 +105,12 @@ func collectResponses[T any](callerContext context.Context, inspector *Inspector
 	nodes, called, finished := inspector.nodes, slices.Clone(policy.excluded), make(chan *pendingCall)
 	// open holds the calls that are neither finished nor canceled, oldest first.
 	var open []*pendingCall
+	isRandom := policy.preferred != nil && !policy.callsEveryNode
 	// startCalls calls count nodes that were not called yet, beginning with target if that is usable.
 	startCalls := func(target *node, count int) {
 		for ; count > 0 && len(called) < len(nodes.nodes); count-- {
 			if target == nil || (target.isAvoided(time.Now()) && target != policy.pinned) || slices.Contains(called, target) {
-				target = nodes.selectQueryNode(policy.preferred != nil, called)
+				target = nodes.selectQueryNode(isRandom, called)
 			}
 			callContext, cancelCall := context.WithCancel(ctx)
 			started := &pendingCall{target: target, cancel: cancelCall}
@@ -158,7 +159,7 @@ func collectResponses[T any](callerContext context.Context, inspector *Inspector
 				startCalls(policy.fallback, 1)
 			}
 		case <-hedgeSignal:
-			if policy.preferred != nil {
+			if isRandom {
 				if hedgeDelay *= 2; len(open) >= max(maxOpenCalls, count+1) && len(called) < len(nodes.nodes) {
 					oldest := slices.IndexFunc(open, func(other *pendingCall) bool { return other.target != policy.pinned })
 					open[oldest].cancel()

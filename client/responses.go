@@ -100,9 +100,9 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	if target.isAvoided(time.Now()) {
 		target.recordFailure()
 	}
-	current.lastReason, current.lastNode = failed.reason, target
+	current.result.Reason, current.result.Node, current.result.NodeIndex = failed.reason, target.url, target.index
 	if failed.err != nil {
-		current.lastErr = fmt.Errorf("node %s: %w", target.url, failed.err)
+		current.result.Err = fmt.Errorf("node %s: %w", target.url, failed.err)
 	}
 	current.mayBeAccepted = current.mayBeAccepted || failed.status != StatusRefused
 	current.refusalCount++

@@ -52,7 +52,7 @@ func (c *Client) SubmitMany(ctx context.Context, transfers []Transfer, options S
 	return results
 }
 
-// prepareSubmission sets lastErr if the arguments are invalid.
+// prepareSubmission sets result.Err if the arguments are invalid.
 func (c *Client) prepareSubmission(signed Transfer, options SubmitOptions, deliver func(Result)) *submission {
 	threshold, err := resolveThreshold(options.Threshold)
 	if options.Timeout < 0 || options.MaxRefusals < 0 {
@@ -61,10 +61,10 @@ func (c *Client) prepareSubmission(signed Transfer, options SubmitOptions, deliv
 	// The default allows at least one window, because the local clock may be wrong.
 	deadline := time.Now().Add(options.Timeout)
 	if options.Timeout == 0 {
-		deadline = deadline.Add(max(time.Until(signed.GetExpiryTime()), c.getExpiryWindow())).Add(DefaultTimeout)
+		deadline = deadline.Add(max(time.Until(signed.GetExpiryTime()), c.chainClock.window)).Add(DefaultTimeout)
 	}
 	return &submission{
 		transfer: signed, id: signed.ComputeID(c.network.ChainID), threshold: threshold, maxRefusals: options.MaxRefusals,
-		deliver: deliver, deadline: deadline, lastErr: errors.Join(err, signed.validateFields()),
+		deliver: deliver, deadline: deadline, result: Result{Err: errors.Join(err, signed.validateFields()), NodeIndex: -1},
 	}
 }

@@ -20,8 +20,9 @@ type submission struct {
 	maxRefusals int
 	deliver     func(Result)
 
-	// route is nil once the submission has a result.
-	route *route
+	// route is nil once the submission has its result. Until then, that describes the last refusal or failure.
+	route  *route
+	result Result
 	// sequence numbers the submissions in the order of their start, from 1.
 	sequence int64
 	// version identifies the item of the queue that holds the submission.
@@ -39,10 +40,6 @@ type submission struct {
 	wasExpiring bool
 	// leftNodes have failed or were late, and prunedNodes have responded with ReasonPruned.
 	leftNodes, prunedNodes []*node
-	// lastReason is that of the last refusal or failure, from lastNode.
-	lastReason Reason
-	lastNode   *node
-	lastErr    error
 	// suspect is the node that the last hedge left. It is at fault if the hedge brings a final result promptly.
 	suspect *node
 }
@@ -64,11 +61,6 @@ type attempt struct {
 	group            *claimGroup
 	isClosed         bool
 	provisionalCount int
-}
-
-type completion struct {
-	deliver func(Result)
-	result  Result
 }
 
 // submitter is the state machine of all submissions of a Client. Its timers and
@@ -108,7 +100,7 @@ type submitter struct {
 	validatorSearchAt time.Time
 	hedging           hedgePolicy
 	stats             Stats
-	completions       []completion
+	completions       []*submission
 	isClosed          bool
 }
 
@@ -127,8 +119,8 @@ func (s *submitter) unlockAndDeliverResults() {
 	completions := s.completions
 	s.completions = nil
 	s.mutex.Unlock()
-	for index := range completions {
-		completions[index].deliver(completions[index].result)
+	for _, completed := range completions {
+		completed.deliver(completed.result)
 	}
 }
 
@@ -139,7 +131,7 @@ func (s *submitter) startSubmissions(ctx context.Context, submissions ...*submis
 		switch {
 		case s.isClosed, ctx.Err() != nil:
 			s.addCompletion(started, buildResult(StatusRefused, ReasonCanceled, nil))
-		case started.lastErr != nil:
+		case started.result.Err != nil:
 			s.addCompletion(started, buildResult(StatusRefused, ReasonInvalidTransfer, nil))
 		case s.stats.InFlightCount >= s.maxInFlight:
 			s.addCompletion(started, buildResult(StatusRefused, ReasonOverloaded, nil))
@@ -212,9 +204,9 @@ func (s *submitter) finishSubmission(finished *submission, result Result) {
 func (s *submitter) addCompletion(finished *submission, result Result) {
 	result.ID, result.Transfer, result.SendCount = finished.id, finished.transfer, finished.sendCount
 	if !result.IsTerminal() {
-		result.Err = finished.lastErr
+		result.Err = finished.result.Err
 	}
-	s.completions = append(s.completions, completion{finished.deliver, result})
+	finished.result, s.completions = result, append(s.completions, finished)
 }
 
 // abandonSubmissions ends the open ones of submissions with the most that is known about each.
@@ -231,7 +223,7 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 		case reason == ReasonCanceled:
 			s.finishSubmission(open, buildResult(StatusRefused, reason, nil))
 		default:
-			s.finishSubmission(open, buildResult(StatusRefused, cmp.Or(open.lastReason, reason), open.lastNode))
+			s.finishSubmission(open, Result{Status: StatusRefused, Reason: cmp.Or(open.result.Reason, reason), Node: open.result.Node, NodeIndex: open.result.NodeIndex})
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/types"
 )
 
@@ -34,27 +33,18 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 		}
 	}
 	for low.Height+1 < high {
-		middle, err := c.fetchProvedCommit(ctx, low.Height+(high-low.Height)/2)
+		middle, err := c.proveCommit(ctx, low.Height+(high-low.Height)/2, DefaultThreshold, nil, c.archiveNode.Load())
 		if err != nil {
 			return 0, err
 		}
-		if middle.Time > timestamp {
-			high = middle.Height
+		if middle.commit.Time > timestamp {
+			high = middle.commit.Height
 		} else {
-			low = middle
+			low = &middle.commit
 		}
 	}
 	if low.Height != 0 && !low.IsExtended {
 		return 0, fmt.Errorf("the time is before the activation of rules version 2; the blocks up to height %d have no time, so select them by height", low.Height)
 	}
 	return low.Height, nil
-}
-
-// fetchProvedCommit returns the commit at height, proved at DefaultThreshold.
-func (c *Client) fetchProvedCommit(ctx context.Context, height Height) (*chain.Commit, error) {
-	proved, err := c.proveCommit(ctx, height, DefaultThreshold, nil, c.readNode.Load())
-	if err != nil {
-		return nil, err
-	}
-	return &proved.commit, nil
 }

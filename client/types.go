@@ -50,8 +50,6 @@ type (
 	ValidatorList = types.ValidatorList
 	// Validator describes one validator.
 	Validator = types.Validator
-	// RulesVersion numbers the rule sets of the protocol.
-	RulesVersion = types.RulesVersion
 )
 
 // Thresholds and limits.

@@ -134,7 +134,7 @@ func (w *Wallet) signPayment(ctx context.Context, payment Payment, options Submi
 	reference, _ := types.NewReference(payment.Reference) // Validate has checked it.
 	signed := Transfer{
 		Sender: sender, Recipient: payment.Recipient, Amount: payment.Amount, Reference: reference, MaxFee: w.client.getLatestNetwork().Parameters.TransferFee,
-		PaymentID: binary.BigEndian.Uint64(paymentID[:]), ExpiresAt: payment.computeExpiry(reading, w.client.getExpiryWindow()),
+		PaymentID: binary.BigEndian.Uint64(paymentID[:]), ExpiresAt: payment.computeExpiry(reading, w.client.chainClock.window),
 	}
 	if err = signed.validateFields(); err == nil {
 		_, err = signed.SignWith(network.ChainID, w.signer)

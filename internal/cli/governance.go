@@ -128,10 +128,10 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 		// A refusal as replayed may be about this very change, so the history is read after it.
 		updateErr := governed.updateHistory()
 		// A change that a node has accepted stays pending while validators are absent, and applies when they return.
-		refusal, isRefused := errors.AsType[*client.ChangeRefusal](submitErr)
+		refusal, isRefused := errors.AsType[*membership.Refusal](submitErr)
 		if epoch := governed.findChange(id); epoch != nil {
 			return errors.Join(i.printChange(file.ChainID, &file.Change, epoch), i.waitForSpends(governed, &file.Change, epoch))
-		} else if isRefused && updateErr == nil && (!wasAccepted || refusal.Cause != string(membership.CauseNoActiveQuorum)) {
+		} else if isRefused && updateErr == nil && (!wasAccepted || refusal.Cause != membership.CauseNoActiveQuorum) {
 			return submitErr
 		} else if err := errors.Join(submitErr, updateErr); err != nil && ctx.Err() == nil {
 			lastErr = err

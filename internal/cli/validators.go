@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 func describeStanding(validator *client.Validator) string {
@@ -62,8 +63,8 @@ func printValidators(current *invocation, list *client.ValidatorList) error {
 }
 
 type upgradeOutput struct {
-	RulesVersion     client.RulesVersion      `json:"rules_version"`
-	NextRulesVersion client.RulesVersion      `json:"next_rules_version"`
+	RulesVersion     types.RulesVersion       `json:"rules_version"`
+	NextRulesVersion types.RulesVersion       `json:"next_rules_version"`
 	ReadyWeight      client.Weight            `json:"ready_weight"`
 	RequiredWeight   client.Weight            `json:"required_weight"`
 	TotalWeight      client.Weight            `json:"total_weight"`
