@@ -44,7 +44,7 @@ func respondToAll(response api.Result) submitFunction {
 }
 
 func refuseAll(reason Reason) submitFunction {
-	return respondToAll(api.Result{Status: api.StatusRefused, Reason: api.Reason(reason)})
+	return respondToAll(api.Result{Status: api.StatusRefused, Reason: reason})
 }
 
 func ignoreAll(context.Context, *api.SubmitRequest, func([]api.Result)) {}
