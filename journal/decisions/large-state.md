@@ -67,3 +67,61 @@ reads up to 8 MiB, so I kept it. Hashing a leaf soon after its change would avoi
 
 In `large-state` the page cache was full at 3.02 GB, and five states take 3.07. The first 20 s read back addresses and records. I inferred that the index displaced them, since it
 is written last. Only nodes with clients search it, so a large index now leaves the page cache after the genesis and is not preloaded. The run above precedes that change.
+
+## Keeping the records cached
+
+A later run of `large-state` with that change had a p99 of 816 ms, and runs with 1 million accounts on the same slow machines had 700 and 1,087. So only `national-state` was left.
+The figures below are from a busy AMD EPYC (Zen 5) VM, with the process in a memory cgroup.
+
+The cgroup's counters confirmed the suspicion: 3,220 MB were inactive and 3 MB active, so the kernel evicted first in, first out. The best static choice is the records. A page has 248 of them
+or 113 addresses, 100 million take 1.65 GB, and a snapshot reads the changed ones again.
+
+I compared policies on a ledger of a quarter of the size: 25 million accounts, 100 transfers per block, 870 MB of memory, 5,120 blocks, one run each.
+
+| policy | pages read per transfer, for each 512 blocks |
+| --- | --- |
+| before | 0.44 to 1.01; the highest at the start and in flushes |
+| no `MADV_RANDOM` | 0.9 to 228: each fault that no request preceded reads 8 MiB and evicts as much |
+| the records are read at the start | 0.41 to 0.56, and 1.67 in the flush after their turn to be evicted |
+| also no `MADV_RANDOM` for the records | 0.41 to 0.52, but with the danger of the second row once they do not fit |
+| **the records are read at the start, and blocks mark them as used** (4,096 blocks) | 0.41 to 0.52 |
+
+`MADV_POPULATE_READ` counts as a use even under `MADV_RANDOM`. Each block applies it to the cached pages of a part of the files, so it reads nothing and needs no estimate of the memory. A pass costs about 0.5 µs per
+small page. My first period of 256 blocks took 2 µs per transfer; it is now 1,024 blocks, and shorter only while addresses miss. A state of up to 1 GiB is marked whole, since new files displaced its busiest pages too.
+
+Three alternating runs with 900 MB and 4,096 blocks, and one with 450 MB, which the records nearly fill:
+
+| | before | after |
+| --- | --- | --- |
+| pages read per transfer, 900 MB | 0.58 in each run | 0.41 in each run |
+| CPU µs per transfer | 29, 27, 23 | 21, 18, 20 |
+| pages read per transfer in a flush, 450 MB | 2.0 to 2.1 | 1.8 |
+
+Two smaller changes are part of "after", and were not timed apart. Addresses and records have separate estimates of misses, so cached records cost no request.
+The table of requested pages has 8,192 entries, because with less room for addresses the larger one named pages that were gone: 8,000 major faults per 512 blocks at 450 MB, against 800.
+
+One real validator with 100 million accounts and 3.4 GB, which admits all 10,000 transfers a second itself and so searches the index four times as often as in the scenario, one run each.
+"After" also lacks a repeated line that requested the pages of a payload twice.
+
+| | before | after |
+| --- | --- | --- |
+| p50, ms | 3,842 | 60 |
+| p99, ms | 6,297 | 1,146; per second 65 to 208 in the first 86 s, which include three snapshots |
+| first start, s | 232 | 82 |
+
+In the last 14 s it fell behind while its reads and its CPU use both dropped. Other programs shared the disk, and I did not find out whether they were the cause.
+
+What did not help, or was not built:
+
+- Batches. A cold page costs 7 µs to request with `madvise`, with `process_madvise` and with `io_submit` alike, and about 25 µs with its reclaim and its mapping.
+- Hashing a leaf at its change. A third of the leaves change again or are in a frozen overlay (estimate), and a quarter reach into a page that the transfer did not read.
+
+### The first start
+
+The index has 31-bit keys, so 100 million accounts collide 2.3 million times, and the check for duplicates read both addresses of each collision: two minutes of page faults.
+New entries now carry 32 more bits of the hash until they are merged, and old entries are not compared again.
+
+### Returning with 10 million accounts
+
+`catch-up-storm-large --validators 14 --accounts 10000000`, with emulated sites, has one returning validator. It restored a snapshot, changed to a later one, rejected a hostile chunk,
+executed the remaining blocks and voted after 3.3 s. With 51 of 300, the chunks are charged 1 GB in all, which 250 servers supply in 2.4 s. So I predict the time of `catch-up-storm-wide` plus about 5 s, and changed nothing.

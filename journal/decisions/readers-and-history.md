@@ -31,6 +31,20 @@ Four validators and their observers on loopback, rounds of 200 ms, 200 transfers
 
 I did not find out why they sent less in the second case; all 204 processes shared three cores.
 
+## An archive at 200,000 transfers a second
+
+In `peak` the archive followed about 100,000 transfers a second. I expected its execution, its indexes or the checker's reader to be the limit. But it used an eighth of a core: each of its peers sent
+an observer at most 2 MiB/s, and four times that is 100,000 transfers.
+
+| option | result |
+| --- | --- |
+| A higher fixed limit | Not built. Any observer could then load a validator on a shared core with that rate. |
+| No limit for reserved observers | Not built. The default would still fall behind. |
+| **The limits follow the chain** | A peer gets at least twice the chain's peak rate of the last 30 s, and all peers together at least that rate. With 300 validators nothing changes below about 7,000 transfers a second. |
+
+With one validator, the archive followed about 25,000 transfers a second before, and all 70,000 that were offered after. With four on a machine of 32 cores it stayed within a few blocks of them at their limit of 135,000,
+with 0.8 cores. Its loop takes 1.3 µs per transfer, so it should not bind before about 700,000 (estimate).
+
 ## Archives of height ranges
 
 A range is a rule for pruning and for backfill in the block store, which already had gaps. Files are deleted whole, so a node holds up to one more at each end.
@@ -39,6 +53,8 @@ A gap is filled downward from a certified block. A source that lacks the top of 
 The last blocks of a range need a certificate above them, hence the margin of 2,048 blocks.
 
 Sources do not name further sources. An untrusted one could otherwise make the node call any address, which is also why redirects are refused.
+Instead a source can be the name of DNS SRV records, so the operators of a network keep one list, and a running archive finds a new member. Forwarding a request to the source's own sources would
+be safe too, but multiplies each request and was not built. In a run with dnsmasq, an archive that lacked 3,187 pruned blocks got them 12 s after the records appeared, past one dead target.
 
 A history is complete if its verified entries are as many as two account proofs show. That holds for the union of several archives' entries, so the client needs no map of ranges.
 It merges only the entries of archives that report a gap; a wrong count from any other still shows which URL is faulty.

@@ -44,5 +44,5 @@ Four validators with four cores each on an AMD EPYC of 32 cores without IFMA, wi
 The verify stage's queue was then the limit, with 2.4 of 4 cores in use. Letting the leader speculate while it builds was tried and dropped.
 Five validators on one core at 4,000/s used 0.149 to 0.169 cores each before the stages, and 0.133 to 0.164 after. Their p99 was 205 to 303 ms before, and 222 to 526 after.
 
-On a Xeon with IFMA, one full run carried 200,000/s, but the archive followed only about half of that. We have not profiled it, nor run validators with 1, 2 or 8 cores.
+On a Xeon with IFMA, one full run carried 200,000/s, but the archive followed only about half of that. [The cause](readers-and-history.md#an-archive-at-200000-transfers-a-second) was a rate limit.
 A joined payload is checked whole if one of its parts is unchecked; checking only that part is the next thing to try.

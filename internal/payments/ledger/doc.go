@@ -39,8 +39,9 @@
 //
 // # Recovery and damage
 //
-// There is no redo log. A start maps the newest state, and executes the later blocks again. It reads a state of up to
-// 1 GiB into the page cache in the background, except an index of over 4 million accounts.
+// There is no redo log. A start maps the newest state, and executes the later blocks again. It reads the records into
+// the page cache in the background, and also the addresses of a state of up to 1 GiB and an index of up to 4 million
+// accounts. Blocks keep marking those pages as used.
 //
 // Every read checks a CRC-32C over 32 to 128 bytes; nothing scans for damage. After a mismatch all reads of accounts
 // fail, and at the next block the node logs the damage, renames the files to damaged-* and rebuilds from
