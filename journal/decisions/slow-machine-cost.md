@@ -38,6 +38,16 @@ At 100,000 tries a second, one node would err once in a million years. It would 
 **Hints** are the x coordinates of 131,072 recent keys. The curve equation checks a hint, so the table has no tags and no lock, and a wrong entry changes no verdict.
 They gain less than the missing square roots, because a batch already has one term per key, and each key pays for the check.
 
+The table above overstates them. In one network of 24 validators, six to a core, with blocks of 2,000 and the variants side by side, `perf` counted these samples in the check of a block's signatures:
+
+| verifier | no hints | hints | and prefetched during the square roots of R (chosen) |
+| --- | ---: | ---: | ---: |
+| IFMA, first 25 s | 3,008 | 3,118 | 3,074 |
+| IFMA, after 30 s | 2,797 | 2,820 | 2,787 |
+| AVX2, after 30 s | 7,390 | 7,020 | 6,823 |
+
+So they save 8% with AVX2 and nothing with IFMA. Both verifiers use them, to keep one code path.
+
 ## Packets
 
 **Acknowledgments of datagrams.** A datagram requested one once the last was 10 s old, and [we had assumed](datagrams.md) that this is rare. But a pair of 300 validators exchanges a message
@@ -66,6 +76,20 @@ Shares are those of the testbed's profiles. None was timed alone.
 | No copy of a payload that is most of its message | 4% of the allocation |
 | The digest of the address records is cached | 0.5% of the time, 2% of the allocation |
 | No `TCP_INFO` after a datagram | 3 of 36 system calls in a round |
+
+## Result
+
+`steady` for 15 s with 100,000 accounts, 300 validators on 32 cores of an AMD EPYC without IFMA, alternately. All changes since 2bb55a1 count here.
+
+| | 2bb55a1 | now |
+| --- | --- | --- |
+| p50, ms | 7,465 (invalid: the clients fell behind), 4,046, 2,686 | 359, 303, 305 |
+| p99, ms | none, 7,014, 4,406 | 642, 570, 516 |
+
+With 81 validators at 2.4 rounds a second, whose pairs are as quiet as those of 300, real processes exchanged 578 datagrams a second instead of 806.
+
+**The third was missed.** On loopback, with IFMA, 16 validators and blocks of 2,700, a validator took 36.6, 35.6 and 39.0 ms per second instead of 37.8, 35.7 and 40.4.
+That network has no datagrams and no entry nodes, so it shows only the signatures. We estimate 10 to 12% for a slow machine of the testbed.
 
 ## Not built
 

@@ -39,7 +39,7 @@ a multiplication takes 1.3 ns, and more than half of the operations are squaring
   Products stay uncarried, are added or subtracted, and are carried once.
 - **The generator proves the limb bounds.** Each register carries an upper bound. Removing one carry, or scaling an
   intermediate by 4, made the generator stop with the offending bound.
-- **Scalars are summed as integers** and reduced once per distinct key. Randomizers have 126 bits, so that the bias for
+- **Scalars are summed as integers** and reduced once per distinct key. Randomizers had 126 bits ([now fewer](slow-machine-cost.md#signatures)), so that the bias for
   signed digits fits in 128.
 
 ## Options measured

@@ -801,6 +801,13 @@ DATA constant0<>+16(SB)/8, $0x0000000000000000
 DATA constant0<>+24(SB)/8, $0x0000000000000000
 GLOBL constant0<>(SB), RODATA|NOPTR, $32
 
+// func prefetchLineAVX2(address *uint64)
+// Requires: MMX+
+TEXT ·prefetchLineAVX2(SB), $0-8
+	MOVQ       address+0(FP), AX
+	PREFETCHT1 (AX)
+	RET
+
 // func multiplyBatchAVX2(out *uint64, a *uint64, b *uint64)
 // Requires: AVX, AVX2, FMA3
 TEXT ·multiplyBatchAVX2(SB), $160-24

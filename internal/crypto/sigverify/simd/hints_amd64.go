@@ -5,6 +5,7 @@ package simd
 import (
 	"math/bits"
 	"sync/atomic"
+	"unsafe"
 )
 
 // hintCount keeps the hints at 4 MiB. Three in four transfers of a million Zipf-distributed senders find theirs.
@@ -42,10 +43,19 @@ func (b *affineBatch) copyLane(lane int, source *affineBatch, sourceLane int) {
 func (w *workspace) decompressTerms() bool {
 	// The R points that do not fill a batch share the square roots of the missed keys.
 	firstHinted := w.terms.firstWide / batchWidth * batchWidth
-	if !w.decompressAll(&w.terms.points, w.encodings[:firstHinted]) {
-		return false
-	}
 	w.terms.points = resizeSlice(w.terms.points, (len(w.encodings)+batchWidth-1)/batchWidth)
+	for first := 0; first < firstHinted; first += batchWidth {
+		// A hint misses every cache and the TLB, which would cost a third of a square root. These square roots hide that.
+		for term := w.terms.firstWide + first; term < min(w.terms.firstWide+first+batchWidth, len(w.encodings)); term++ {
+			prefetchLineAVX2(unsafe.Pointer(w.getHint(term)))
+		}
+		for _, next := range w.encodings[first+batchWidth : min(first+2*batchWidth, len(w.encodings))] {
+			prefetchLineAVX2(unsafe.Pointer(next))
+		}
+		if !w.decompressPoints(&w.terms.points[first/batchWidth], w.encodings[first:][:batchWidth]) {
+			return false
+		}
+	}
 	w.missedTerms = w.missedTerms[:0]
 	for first := firstHinted; first < len(w.encodings); first += batchWidth {
 		w.applyHints(first, min(batchWidth, len(w.encodings)-first))
@@ -67,7 +77,6 @@ func (w *workspace) getHint(term int) *hint {
 
 // applyHints decompresses count terms of one batch, apart from those that it appends to missedTerms.
 func (w *workspace) applyHints(first, count int) {
-	// These loads are independent, so their cache misses overlap.
 	for lane := max(0, w.terms.firstWide-first); lane < count; lane++ {
 		x := w.getHint(first + lane)
 		w.x.setLane(lane, x[0].Load(), x[1].Load(), x[2].Load(), x[3].Load())
@@ -89,11 +98,14 @@ func (w *workspace) decompressMissed(terms []int) bool {
 	if !w.decompressPoints(&w.missedPoints, encodings[:len(terms)]) {
 		return false
 	}
+	// An atomic store waits for all earlier stores, so the hints precede the copies, which miss the cache.
 	for lane, term := range terms {
-		w.terms.points[term/batchWidth].copyLane(term%batchWidth, &w.missedPoints, lane)
 		if term >= w.terms.firstWide {
 			w.getHint(term).storeLane(&w.x, lane)
 		}
+	}
+	for lane, term := range terms {
+		w.terms.points[term/batchWidth].copyLane(term%batchWidth, &w.missedPoints, lane)
 	}
 	return true
 }

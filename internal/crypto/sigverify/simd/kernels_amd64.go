@@ -2,6 +2,8 @@
 
 package simd
 
+import "unsafe"
+
 // The generator depends on the layouts of the types in this file. Every kernel
 // requires and produces limbs below 2^51 + 2^18, and its output may alias an input.
 
@@ -92,7 +94,7 @@ var kernelSets = map[InstructionSet]*kernelSet{
 	AVX2: {4, multiplyBatchAVX2, squareBatchAVX2, addPointsAVX2, doubleAndAddAVX2, loadBucketRowAVX2, accumulateTermsAVX2, hashBlocksAVX2},
 }
 
-// addBatchAVX2 sets out to a + b. Both instruction sets use it and the next three kernels.
+// addBatchAVX2 sets out to a + b. Both instruction sets use it and the next four kernels.
 //
 //go:noescape
 func addBatchAVX2(out, a, b *fieldBatch)
@@ -111,6 +113,11 @@ func selectBatchAVX2(out, a *fieldBatch, lanes uint16)
 //
 //go:noescape
 func classifyBatchAVX2(a *fieldBatch) (zeroLanes, oddLanes uint16)
+
+// prefetchLineAVX2 starts to load the cache line of address, and does not wait for it.
+//
+//go:noescape
+func prefetchLineAVX2(address unsafe.Pointer)
 
 func multiplyBatchIFMA(out, a, b *fieldBatch)
 func squareBatchIFMA(out, a *fieldBatch, count, lanes int)

@@ -16,6 +16,13 @@ func generateLinearKernels() {
 	})
 	generateSelectKernel()
 	generateClassifyKernel()
+	generatePrefetchKernel()
+}
+
+func generatePrefetchKernel() {
+	beginFunction("prefetchLine", "func(address *uint64)")
+	asm.PREFETCHT1(loadPointer("address"))
+	asm.RET()
 }
 
 // canonicalizeElement returns the representative in [0, p). After the carry the
