@@ -61,8 +61,18 @@ func (r *Replica) isAbleToVote() bool {
 	// The request of a validator that waits for the next era ends this one early.
 	isCurrent := !r.catchUp.IsActive() || r.catchUp.IsAwaitingEra() || (r.standby.isActive && r.catchUp.IsCaughtUp())
 	hasEarlierEras := r.checkpoint == nil || r.config.Store.GetLastCommit().Height >= r.checkpoint.Block.Height
-	return isCurrent && r.isStarted() && r.getProvenEra() == r.era && hasEarlierEras &&
-		r.reports.haltReason == "" && !r.isBanned() && r.allowsRounds() && !r.config.IsRebuilding && !r.config.IsRetired
+	return isCurrent && r.isStarted() && r.getProvenEra() == r.era && hasEarlierEras && r.mayRequestLease()
+}
+
+func (r *Replica) mayRequestLease() bool {
+	return r.reports.haltReason == "" && !r.isBanned() && r.allowsRounds() && !r.config.IsRebuilding && !r.config.IsRetired
+}
+
+// isNearlyCurrent lets the wait for a grant overlap with the remaining connections and blocks. The responses of a third
+// of the weight include an honest one, which would have shown that this home is a disk image, or that its original runs.
+func (r *Replica) isNearlyCurrent() bool {
+	return r.signing.GetState() == signing.StateRequesting && (!r.catchUp.IsActive() || r.catchUp.IsNearlyCaughtUp()) &&
+		r.mayRequestLease() && !r.standby.isActive && r.validators.ExceedsOneThird(r.sumHolderWeight())
 }
 
 // advanceSigning runs the signing state machine and performs its effects. No job may be running.
@@ -71,7 +81,8 @@ func (r *Replica) advanceSigning() {
 		return
 	}
 	output := r.signing.Advance(r.now, signing.Input{
-		CertifiedHeight: r.getLatestCertifiedHeight(), IsCurrent: r.isAbleToVote(), IsDisplaced: r.standby.isActive || r.awaitsRemainingPeers(),
+		CertifiedHeight: r.getLatestCertifiedHeight(), IsCurrent: r.isAbleToVote(), IsNearlyCurrent: r.isNearlyCurrent(),
+		IsDisplaced: r.standby.isActive || r.awaitsRemainingPeers(),
 	})
 	r.deadline = min(r.deadline, output.Deadline)
 	if output.IsRolledBack {

@@ -218,14 +218,16 @@ func (r *Replica) finishStartup() {
 }
 
 // hasHolderQuorum reports whether the peers that have responded as holders can grant a lease without this validator.
-func (r *Replica) hasHolderQuorum() bool {
-	var weight chain.Weight
+func (r *Replica) hasHolderQuorum() bool { return r.validators.IsQuorum(r.sumHolderWeight()) }
+
+// sumHolderWeight returns the weight of the peers that have responded as holders, from proven eras.
+func (r *Replica) sumHolderWeight() (weight chain.Weight) {
 	for index, response := range r.startup.responses {
 		if r.hasProvenResponse(chain.ValidatorIndex(index)) && response.HoldsLease {
 			weight += r.validators.Weights[index]
 		}
 	}
-	return r.validators.IsQuorum(weight)
+	return weight
 }
 
 // awaitsRemainingPeers reports whether step 3 is incomplete.

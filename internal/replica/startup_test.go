@@ -179,3 +179,30 @@ func TestQuorumOfHoldersEndsTheStartupButNotTheWaitBeforeAResumption(t *testing.
 		t.Errorf("%+v with error %v after the timeout, expected a resumption", starting.GetLeaseStatus(), err)
 	}
 }
+
+func TestLeaseIsRequestedOnceAThirdHasRespondedAsHolders(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerCount                          int
+		holdsLease, isImage, expectRequest bool
+	}{
+		"four holders of ten":  {peerCount: 4, holdsLease: true, expectRequest: true},
+		"three holders of ten": {peerCount: 3, holdsLease: true},
+		"four starting peers":  {peerCount: 4},
+		"a disk image":         {peerCount: 4, holdsLease: true, isImage: true},
+	} {
+		blocks := blockstoretest.NewChain(t, 10, 20, 1)
+		config, host := newConfig(t, blocks, 20)
+		createLog(t, config, logState{checkpoint: blocks.BuildCheckpoint(20)})
+		f := startupFixture{openReplica(t, config), t}
+		for peer := 1; peer <= test.peerCount; peer++ {
+			response := &wire.StartupResponse{Nonce: f.startup.nonce, HoldsLease: test.holdsLease}
+			if test.isImage && peer == test.peerCount {
+				response.Header = f.signOwnHeader(fixtureEra)
+			}
+			deliverMessage(t, f.Replica, transport.PeerID(peer), fixtureEra, response)
+		}
+		if hasRequest := host.sent[wire.KindLeaseRequest] != nil; hasRequest != test.expectRequest || f.isStarted() {
+			t.Errorf("%s: hasRequest is %t and isStarted %t, expected %t and false", name, hasRequest, f.isStarted(), test.expectRequest)
+		}
+	}
+}

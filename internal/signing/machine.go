@@ -56,6 +56,8 @@ type Input struct {
 	CertifiedHeight chain.Height
 	// IsCurrent is set if the start-up query is complete, the era is the latest one, and the process is able to vote.
 	IsCurrent bool
+	// IsNearlyCurrent is set if the process expects to be current before a request can be granted.
+	IsNearlyCurrent bool
 	// IsDisplaced is set if most connected peers have their validator connection to another process of the key.
 	IsDisplaced bool
 }
@@ -279,6 +281,9 @@ func (m *Machine) Advance(now time.Duration, input Input) Output {
 	m.output.Deadline = noDeadline
 	if m.state != StateHolder && m.state != StateDuplicate && input.IsCurrent {
 		m.advanceWithoutLease(now, input.IsDisplaced)
+	} else if m.state == StateRequesting && m.OwnsLease() && input.IsNearlyCurrent {
+		// If the lease has changed since the era of the log, the request is outdated and has no effect.
+		m.repeatRequest(now)
 	}
 	output := m.output
 	m.output = Output{}

@@ -91,6 +91,8 @@ func (s *transcript) runCommand(name string, arguments []string) {
 		s.home.SetOverride(s.start.Era)
 	case "catch-up":
 		s.input.IsCurrent = true
+	case "nearly-current":
+		s.input.IsNearlyCurrent = arguments[0] == "yes"
 	case "displaced":
 		s.input.IsDisplaced = arguments[0] == "yes"
 	case "wait":

@@ -32,6 +32,8 @@ const (
 	eraStartBlockCount = 24
 	// Above distantRoundTrip, pages of units are too slow for a join in the middle of an era.
 	distantRoundTrip = 3 * longRoundTrip
+	// maxNearBacklog is the number of blocks that a validator fetches in less time than a lease takes.
+	maxNearBacklog = 256
 	// maxEraWait limits the wait for the start of an era.
 	maxEraWait = time.Minute
 )
@@ -97,6 +99,12 @@ func (c *Client) IsJoinPostponed() bool {
 
 // IsAwaitingEra reports whether the validator follows the stream only until the next era starts.
 func (c *Client) IsAwaitingEra() bool { return c.IsActive() && c.passedAt != 0 && c.IsCaughtUp() }
+
+// IsNearlyCaughtUp reports whether few blocks remain, and the download has shown that the validator can then join at once.
+func (c *Client) IsNearlyCaughtUp() bool {
+	isLinkFast := c.window.peakRate != 0 && !c.requiresProbe() && c.roundTrip != 0 && c.roundTrip <= longRoundTrip
+	return isLinkFast && c.snapshot == nil && c.GetProgress().TargetHeight <= c.getHeight()+maxNearBacklog
+}
 
 // hasChainStopped waits longer on a narrow link, where a probe and one poll of a lagging peer can take seconds.
 func (c *Client) hasChainStopped() bool {
