@@ -12,11 +12,12 @@ import (
 
 // These settings matter only on a core that several nodes share.
 const (
-	// maxStartUpNiceOffset gives a starting node about a tenth of the scheduler weight of its neighbours, so that it uses their idle time.
-	// Each startUpInterval, the offset moves by startUpNiceStep toward reservedProcessorShare (journal/decisions/overload-control.md).
-	maxStartUpNiceOffset, startUpNiceStep = 10, 3
-	startUpInterval                       = 200 * time.Millisecond
-	reservedProcessorShare                = 0.25
+	// maxStartUpNiceOffset leaves a starting node only the idle time of its neighbours. The offset falls by one for each
+	// deficitPerNiceStep of CPU time that it lacks for reservedProcessorShare (journal/decisions/start-up.md).
+	maxStartUpNiceOffset   = 19
+	reservedProcessorShare = 0.25
+	deficitPerNiceStep     = 50 * time.Millisecond
+	startUpInterval        = 200 * time.Millisecond
 	// leaderNiceOffset gives a leader, for which the whole network waits, about 70 times their weight (journal/decisions/round-latency.md).
 	leaderNiceOffset = -19
 	minNice, maxNice = -20, 19
@@ -57,25 +58,28 @@ func newPriorityController() *priorityController {
 
 // reserveProcessorShare runs until the node has caught up. At the lowest priority, it would not gain on the chain on a saturated core.
 func (p *priorityController) reserveProcessorShare() {
+	var deficit time.Duration
 	for isStarting := true; isStarting; {
 		start, startCPUTime := time.Now(), getCPUTime()
 		time.Sleep(startUpInterval)
-		share := float64(getCPUTime()-startCPUTime) / float64(time.Since(start))
+		deficit = updateDeficit(deficit, time.Since(start), getCPUTime()-startCPUTime)
 		p.mutex.Lock()
 		if isStarting = p.isStarting; isStarting {
-			p.startUpNiceOffset = adjustNiceOffset(p.startUpNiceOffset, share)
+			p.startUpNiceOffset = computeNiceOffset(deficit)
 			p.applyNice()
 		}
 		p.mutex.Unlock()
 	}
 }
 
-// adjustNiceOffset returns the offset that follows one at which the process has used share of a processor.
-func adjustNiceOffset(offset int, share float64) int {
-	if share < reservedProcessorShare {
-		return max(offset-startUpNiceStep, 0)
-	}
-	return min(offset+startUpNiceStep, maxStartUpNiceOffset)
+// updateDeficit returns the CPU time that the process lacks, after it has used cpuTime within interval.
+func updateDeficit(deficit, interval, cpuTime time.Duration) time.Duration {
+	reservedTime := time.Duration(reservedProcessorShare * float64(interval))
+	return min(max(deficit+reservedTime-cpuTime, 0), maxStartUpNiceOffset*deficitPerNiceStep)
+}
+
+func computeNiceOffset(deficit time.Duration) int {
+	return maxStartUpNiceOffset - int(deficit/deficitPerNiceStep)
 }
 
 func getCPUTime() time.Duration {

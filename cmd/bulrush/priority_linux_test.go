@@ -46,14 +46,20 @@ func TestPriorityIsLoweredOnlyIfItCanBeRestored(t *testing.T) {
 func TestStartingNodeGetsItsShareOfASaturatedCoreAndOtherwiseIdleTime(t *testing.T) {
 	const neighbourCount = 4
 	for idleShare, expected := range map[float64]int{0: 0, 0.5: maxStartUpNiceOffset} {
-		offset := maxStartUpNiceOffset / 2
-		for range time.Second / startUpInterval {
-			weight := math.Pow(1.25, -float64(offset))
-			offset = adjustNiceOffset(offset, max(idleShare, weight/(weight+neighbourCount)))
+		deficit := maxStartUpNiceOffset / 2 * deficitPerNiceStep
+		for range 5 * time.Second / startUpInterval {
+			weight := math.Pow(1.25, -float64(computeNiceOffset(deficit)))
+			deficit = updateDeficit(deficit, startUpInterval, time.Duration(max(idleShare, weight/(weight+neighbourCount))*float64(startUpInterval)))
 		}
-		if offset != expected {
+		if offset := computeNiceOffset(deficit); offset != expected {
 			t.Errorf("the offset is %d on a core with an idle share of %.1f, expected %d", offset, idleShare, expected)
 		}
+	}
+}
+
+func TestShortWaitForPeersLeavesAStartingNodeAtALowPriority(t *testing.T) {
+	if offset := computeNiceOffset(updateDeficit(0, time.Second, 0)); offset < 10 {
+		t.Errorf("the offset is %d after an idle second, expected at least 10", offset)
 	}
 }
 
