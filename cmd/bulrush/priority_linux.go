@@ -12,11 +12,8 @@ import (
 
 // These settings matter only on a core that several nodes share.
 const (
-	// maxStartUpNiceOffset leaves a starting node only the idle time of its neighbours. The offset falls by one for each
-	// deficitPerNiceStep of CPU time that it lacks for reservedProcessorShare (journal/decisions/start-up.md).
-	maxStartUpNiceOffset   = 19
+	// Each startUpInterval, a starting node sets its nice value by the CPU time that it lacks for reservedProcessorShare.
 	reservedProcessorShare = 0.25
-	deficitPerNiceStep     = 50 * time.Millisecond
 	startUpInterval        = 200 * time.Millisecond
 	// leaderNiceOffset gives a leader, for which the whole network waits, about 70 times their weight (journal/decisions/round-latency.md).
 	leaderNiceOffset = -19
@@ -27,6 +24,29 @@ const (
 	priorityRetryDelay = 10 * time.Millisecond
 )
 
+// startUpPolicy lowers the nice offset from maxNiceOffset by one for each deficitPerStep of missing CPU time.
+type startUpPolicy struct {
+	maxNiceOffset  int
+	deficitPerStep time.Duration
+}
+
+// After a long absence, a node has much work and no hurry. It then leaves the rounds of its
+// neighbours undisturbed, and takes about 40% longer on a busy core (journal/decisions/start-up.md).
+var (
+	restartPolicy     = startUpPolicy{10, 15 * time.Millisecond}
+	longAbsencePolicy = startUpPolicy{19, 50 * time.Millisecond}
+)
+
+// updateDeficit returns the CPU time that the process lacks, after it has used cpuTime within interval.
+func (p startUpPolicy) updateDeficit(deficit, interval, cpuTime time.Duration) time.Duration {
+	reservedTime := time.Duration(reservedProcessorShare * float64(interval))
+	return min(max(deficit+reservedTime-cpuTime, 0), time.Duration(p.maxNiceOffset)*p.deficitPerStep)
+}
+
+func (p startUpPolicy) computeNiceOffset(deficit time.Duration) int {
+	return p.maxNiceOffset - int(deficit/p.deficitPerStep)
+}
+
 // priorityController keeps the nice value of every thread at the offset for the node's current role.
 type priorityController struct {
 	// isEnabled is set if the process may lower its nice value to originalNice.
@@ -35,7 +55,8 @@ type priorityController struct {
 
 	mutex                 sync.Mutex
 	isStarting, isLeading bool
-	startUpNiceOffset     int
+	policy                startUpPolicy
+	deficit               time.Duration
 }
 
 // newPriorityController sets the time slice, and lowers the priority until NoteCaughtUp is called, so that
@@ -50,7 +71,7 @@ func newPriorityController() *priorityController {
 	}
 	original, err := getNice(0)
 	controller := &priorityController{isEnabled: listErr == nil && err == nil && canRestoreNice(original), originalNice: original}
-	controller.startUpNiceOffset = maxStartUpNiceOffset
+	controller.policy = restartPolicy
 	controller.updateRole(&controller.isStarting, true)
 	go controller.reserveProcessorShare()
 	return controller
@@ -58,34 +79,31 @@ func newPriorityController() *priorityController {
 
 // reserveProcessorShare runs until the node has caught up. At the lowest priority, it would not gain on the chain on a saturated core.
 func (p *priorityController) reserveProcessorShare() {
-	var deficit time.Duration
 	for isStarting := true; isStarting; {
 		start, startCPUTime := time.Now(), getCPUTime()
 		time.Sleep(startUpInterval)
-		deficit = updateDeficit(deficit, time.Since(start), getCPUTime()-startCPUTime)
 		p.mutex.Lock()
 		if isStarting = p.isStarting; isStarting {
-			p.startUpNiceOffset = computeNiceOffset(deficit)
+			p.deficit = p.policy.updateDeficit(p.deficit, time.Since(start), getCPUTime()-startCPUTime)
 			p.applyNice()
 		}
 		p.mutex.Unlock()
 	}
 }
 
-// updateDeficit returns the CPU time that the process lacks, after it has used cpuTime within interval.
-func updateDeficit(deficit, interval, cpuTime time.Duration) time.Duration {
-	reservedTime := time.Duration(reservedProcessorShare * float64(interval))
-	return min(max(deficit+reservedTime-cpuTime, 0), maxStartUpNiceOffset*deficitPerNiceStep)
-}
-
-func computeNiceOffset(deficit time.Duration) int {
-	return maxStartUpNiceOffset - int(deficit/deficitPerNiceStep)
-}
-
 func getCPUTime() time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // It fails only for an unknown clock.
 	return time.Duration(used.Nano())
+}
+
+// NoteLongAbsence implements node.RoleListener.
+func (p *priorityController) NoteLongAbsence() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.policy, p.deficit = longAbsencePolicy, 0; p.isStarting {
+		p.applyNice()
+	}
 }
 
 // NoteCaughtUp implements node.RoleListener.
@@ -107,7 +125,7 @@ func (p *priorityController) updateRole(flag *bool, value bool) {
 func (p *priorityController) applyNice() {
 	nice := p.originalNice
 	if p.isStarting {
-		nice = min(nice+p.startUpNiceOffset, maxNice)
+		nice = min(nice+p.policy.computeNiceOffset(p.deficit), maxNice)
 	} else if p.isLeading {
 		nice = max(nice+leaderNiceOffset, minNice)
 	}
