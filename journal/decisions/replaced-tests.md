@@ -62,3 +62,5 @@ Builds in which the client's timers of up to 2 s fire after 2 ms or less reprodu
 
 The history checker's rules `pruned-but-stored` and `pruned-result` now excuse a height that the node [first fetched after the call](../bugs/observer-forwards-to-a-standby.md).
 `TestPrunedBlockMayBeStoredLaterOnlyAfterItsFirstFetch` requires a violation in each other case.
+
+`TestFanOutPrefersThePeersThatThisNodeArbitrates` observes 340 ms instead of 1 s, in which the [higher handshake rate](start-up.md) would exhaust the node's own half. It still requires 100 dials, and allows fewer to the other half.

@@ -65,3 +65,35 @@ A relayed inventory states no stall while a connection to the requester's key ex
 Each response also claims a final height. The validator serves no balance and no negative result below the lowest height that no claim of some quorum exceeds.
 After a loss of data, that quorum excludes the validator, the claims are the heights of the peers' highest *votes*, and it needs a certificate at that height.
 The votes are the margin for blocks in flight: a quorum has voted for every block that anyone can have reported. Peers that have lost data and not caught up do not count. The condition ends with a grant, or two eras after the start.
+
+## Second pass
+
+Logs of 300 validators on slow machines gave this timeline of one restart at 3,000 transfers a second:
+
+| step | seconds | limit |
+| --- | --- | --- |
+| Opening the stores | 0.5 to 3; up to 8 in a burst | A quarter of a core. The replay takes 2.2 µs per transfer, as live execution does, and its profile is flat. |
+| Connecting and catching up | about 2 | The same |
+| The grant | up to 1.5; up to 5 once the first three credits are spent | Rounds |
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| A node without a quorum makes 250 handshakes a second instead of 100. Above a network delay of 300 ms its rate is as before. | Power loss of 300 validators on 32 cores, 10,000 accounts: final again, s. The trial lacked the lower rate above 120 ms. | 10.0, 9.9, 9.7 | 8.6, 8.3, 9.0 |
+| A home requests its own lease once a third of the weight has responded as holders, and under 256 blocks remain on a fast link. | 3 of 15 validators return after 27 s, five to a core, 9,000/s: from caught up to voting, s | 1.0, 1.0 | 0 in four runs, and 0.7 |
+| After an absence of over 30 s, the nice offset starts at 19, and needs 3.8 s without CPU time to reach 0 instead of 0.8 s. | The same runs: block rate in the 6 s after the return, over that before | 0.82, 0.77, 0.80 | 0.98, 0.88 |
+| | the p99 likewise | 2.5, 2.3, 1.0 | 1.3, 1.3 |
+| | voting again, s | 6.3, 5.2, 7.2 | 3.0, 9.8 |
+
+Other jobs loaded the machine of the last rows unevenly. A constant nice 19 gave 0.88 and 0.84, 1.3 and 1.6, and 8.0 and 9.5 s.
+The old controller took every wait for a peer for a lack of CPU time, so the next burst of work ran at the neighbours' priority. That is also why it is faster, so a short restart keeps it.
+The commit "Keep a starting node at the lowest priority until it lacks CPU time" applies the slow policy to every start, and "Use the lowest start-up priority only after a long absence" limits it.
+
+The early request keeps both objections above: a third of the weight reveals a disk image, and a slow link or a long backlog still waits.
+After a long catch-up, an early grant would also make the validator fetch the units of a whole era, which its later request cuts short.
+
+| not built | why not |
+| --- | --- |
+| The later credits from round 32 instead of 64 | It saves up to 2.5 s of a fourth restart. But restarts would share fewer era changes, which are much of the latency tail. |
+| More frequent flushes of the ledger | They shorten the replay, and every round pays for them. |
+| A shorter wait for the remaining peers | It is 2 s of every power loss, and the only guard against a disk image in a stall. |
+| Pacing the downloads further | Servers already limit old blocks to 176 MiB/s in all, at which 51 absences of 250 s take 19 of the 30 s. |

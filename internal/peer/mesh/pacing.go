@@ -10,8 +10,8 @@ import (
 const (
 	// maxOutboundHandshakes makes dials wait for completions while this node or the network is slow.
 	maxOutboundHandshakes = 32
-	// congestionDelay is the network delay above which the handshake rate falls in proportion.
-	congestionDelay = 300 * time.Millisecond
+	// Above these network delays, the usual and the urgent handshake rate fall in proportion.
+	congestionDelay, urgentCongestionDelay = 300 * time.Millisecond, 120 * time.Millisecond
 	// promptDialTime is the longest dial, with its handshake, that shows spare capacity at both ends and between them.
 	promptDialTime = 100 * time.Millisecond
 	// retriesPerRecovery is the number of retries that a connection to a previously unreachable peer
@@ -120,15 +120,15 @@ func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 // scheduleHandshakes starts the inbound handshakes that the rates allow. It returns the
 // peers to dial, which it has marked as dialing, and the time of its next call. The caller holds m.mutex.
 func (m *Mesh) scheduleHandshakes(now time.Duration) (dials []*peer, nextTime time.Duration) {
-	queues, limit := m.buildHandshakeQueues(now), m.timing.handshakeRate
+	queues, limit, maxDelay := m.buildHandshakeQueues(now), m.timing.handshakeRate, congestionDelay
 	if m.isUrgent.Load() {
 		m.urgentUntil = now + m.timing.urgencyExtension
 	}
 	if now < m.urgentUntil {
-		limit = m.timing.urgentHandshakeRate
+		limit, maxDelay = m.timing.urgentHandshakeRate, urgentCongestionDelay
 	}
-	if m.networkDelay > congestionDelay {
-		limit.interval = time.Duration(float64(limit.interval) * float64(m.networkDelay) / float64(congestionDelay))
+	if m.networkDelay > maxDelay {
+		limit.interval = time.Duration(float64(limit.interval) * float64(m.networkDelay) / float64(maxDelay))
 	}
 	if now >= m.retryCreditExpiry {
 		m.retryCredit = 0

@@ -214,13 +214,15 @@ func TestFanOutPrefersThePeersThatThisNodeArbitrates(t *testing.T) {
 	mesh.runDials(time.Minute, reachNone)
 	mesh.connectPeer(mesh.getPeers()[1])
 	otherCount := 0
-	dialCount := mesh.runDials(time.Second, func(target *peer) bool {
+	// The rate allows fewer dials in this time than the node's own half has peers.
+	const duration = 340 * time.Millisecond
+	dialCount := mesh.runDials(duration, func(target *peer) bool {
 		if !target.isLocalArbiter {
 			otherCount++
 		}
 		return true
 	})
-	if limit := getEventLimit(mesh.timing.retryRate, time.Second); otherCount > limit || dialCount < 100 {
+	if limit := getEventLimit(mesh.timing.retryRate, duration); otherCount > limit || dialCount < 100 {
 		t.Errorf("%d of %d dials went to the other half, expected at most the %d of retryRate", otherCount, dialCount, limit)
 	}
 }
