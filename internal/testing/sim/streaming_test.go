@@ -87,3 +87,18 @@ func TestLeaderCitesNoPartThatOnlyItHolds(t *testing.T) {
 			withheldCount, citedCount, result.JoinedPartCount)
 	}
 }
+
+// Each era begins with a backlog that exceeds the limit on a part.
+func TestBacklogDoesNotStarveTheParts(t *testing.T) {
+	t.Parallel()
+	const duration, maxP99 = 2 * time.Second, 550 * time.Millisecond
+	scenario := NewLatencyScenario("national", 1, 8, duration)
+	scenario.Parameters.EraRounds = 16
+	result := MeasureLatency(scenario, 65000, duration, Options{})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	if p99 := result.SummarizeWindow(0, duration).P99; p99 > maxP99 || result.JoinedPartCount < 500 {
+		t.Errorf("the p99 is %s with %d joined parts, expected at most %s with at least 500", p99, result.JoinedPartCount, maxP99)
+	}
+}
