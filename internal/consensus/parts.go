@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/requester"
 )
@@ -19,10 +21,10 @@ func (c *Core) GetRecentPayloadSize() (size int, isKnown bool) {
 
 // GetPayloadLimit returns the limit on the payload of the next block, or 0 if the era has no further block.
 func (c *Core) GetPayloadLimit() int {
-	if c.head == nil || c.head.IsLastOfEra() {
+	if c.head != nil && c.head.IsLastOfEra() {
 		return 0
 	}
-	return c.computePayloadLimit(c.head)
+	return c.computePayloadLimit(cmp.Or(c.head, c.graph.Genesis))
 }
 
 // CountLateRounds returns the number of rounds by which the own units miss their leaders.

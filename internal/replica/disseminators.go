@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -60,7 +61,7 @@ func (r *Replica) getPartLimit() int {
 	return r.payloads.parts.divideLimit(min(r.core.GetPayloadLimit(), r.config.Application.GetPayloadWindow()), min(disseminatorCount, r.validators.Len()))
 }
 
-// divideLimit returns the share of blockLimit that the largest part has had in every stored round, or one in partCount
+// divideLimit returns the share of blockLimit that the largest part has had in every stored round of some size, or one in partCount
 // before the second. With few entry nodes, one disseminator gets all entries. A hostile one is in only some rounds.
 func (s *partStore) divideLimit(blockLimit, partCount int) int {
 	largestBytes, totalBytes := map[chain.Round]int64{}, map[chain.Round]int64{}
@@ -68,6 +69,7 @@ func (s *partStore) divideLimit(blockLimit, partCount int) int {
 		largestBytes[stored.round] = max(largestBytes[stored.round], int64(len(stored.encoded)))
 		totalBytes[stored.round] += int64(len(stored.encoded))
 	}
+	maps.DeleteFunc(totalBytes, func(_ chain.Round, total int64) bool { return 16*total <= int64(blockLimit) })
 	if len(totalBytes) < 2 {
 		return blockLimit / partCount
 	}

@@ -107,7 +107,7 @@ func (r *Replica) enterStreamingRound() {
 // hasForwardedEarly reports whether an early forward replaces forward. Any leader of the round can cite its part.
 func (r *Replica) hasForwardedEarly(forward consensus.Forward) bool {
 	if _, isAwaited := r.streaming.awaitedParts[forward.Round]; isAwaited {
-		return r.streaming.isActive
+		return r.streaming.isActive && r.core.GetPayloadLimit() != 0
 	}
 	// The leader that got the last forward of this round has failed.
 	r.config.Application.ReleaseTurns(r.getTurn(forward.Round))
@@ -163,7 +163,7 @@ func (r *Replica) listPendingPayloads(head *dag.Block) []application.Payload {
 	for _, stored := range r.payloads.parts {
 		sender, isAwaited := r.streaming.awaitedParts[stored.round]
 		if (stored.sender == r.self || (isAwaited && stored.sender == sender)) && stored.citedRound == 0 && stored.payload != nil &&
-			stored.round >= r.getOldestCitableRound() {
+			stored.round >= r.getOldestCitableRound() && r.core.GetPayloadLimit() != 0 {
 			payloads = append(payloads, stored.payload)
 		}
 	}
