@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,27 @@ func TestExpiredAnchorYieldsToTheHighestEpoch(t *testing.T) {
 		if _, _, err = VerifyProofFile([]byte("{}"), network, 0); !errors.Is(err, ErrAnchorExpired) {
 			t.Errorf("error without a node is %v, expected ErrAnchorExpired", err)
 		}
+	})
+}
+
+// The retired keys order the transfer at a height and a time of their own epoch, which the transitions do not exclude.
+func TestRetiredKeysProveNoSubmissionAfterTheirEpoch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		honest, retired := rpctest.NewChain(t, "test"), rpctest.NewChain(t, "test")
+		for range 3 {
+			honest.AdvanceTime(0)
+		}
+		replaceAllKeys(t, honest, "second")
+		later := retired.SignTransfer(0, 0, 5)
+		later.ExpiresAt += 3600
+		later.Sign(retired.Network.ChainID, rpctest.DeriveKey("account", 0))
+		retired.ForgeBlock(later)
+		time.Sleep(time.Hour)
+		client, _ := startClient(t, retired, Config{}, nil)
+		expectNoError(t, client.epochs.history.AddEncodedTransitions(1, honest.GetHistory().EncodeTransitions(1, math.MaxInt)))
+		result := client.Submit(t.Context(), Transfer(later), SubmitOptions{Timeout: time.Second})
+		expectResult(t, result, StatusUnknown, ReasonTimeout)
+		expectInvalid(t, "the forged result", result.Err)
 	})
 }
 

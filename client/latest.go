@@ -81,7 +81,9 @@ func (c *Client) findLatestReport(ctx context.Context, query latestQuery) (lates
 		if !slices.ContainsFunc(reports, func(other latestReport) bool { return other.hasWaited && other.GetHeight() <= latest.GetHeight() }) {
 			return latest, fmt.Errorf("%w beyond height %d: %w", ErrStale, latest.GetHeight(), cmp.Or(waitErr, proofErr))
 		}
-		if !query.isTrusted && startTime.Sub(latest.state.Time.ToTime()) > c.maxBlockAge {
+		// The last block of a halted chain never becomes outdated.
+		isOld := !query.isTrusted && startTime.Sub(latest.state.Time.ToTime()) > c.maxBlockAge
+		if isOld && (c.confirmLatestEpoch(ctx) != nil || !c.getLatestNetwork().IsHaltedAt(Height(latest.GetHeight()))) {
 			return latest, fmt.Errorf("%w: block %d has the time %s, over %s before this machine's clock",
 				ErrStale, latest.GetHeight(), latest.state.Time.ToTime().Format(time.RFC3339), c.maxBlockAge)
 		}

@@ -138,7 +138,8 @@ func TestValidatorsKeysAndParametersChangeOnALiveChain(t *testing.T) {
 	w.applyChange(archiveURL, "halt.json", "--halt")
 	for _, url := range []string{joinerURL, archiveURL} {
 		w.waitForStatus(url, "halted", 0)
-		output := w.runCommand("account %s --node %s --genesis net/genesis.json --json", recipient, url)
+		// The last block of a halted chain is never too old.
+		output := w.runCommand("account %s --node %s --genesis net/genesis.json --max-block-age 1ms --json", recipient, url)
 		if !strings.Contains(output, `"balance":5000,"spendable_balance":4000`) {
 			t.Errorf("%s gives %s, expected the balance 5000, of which 4000 is spendable", url, output)
 		}

@@ -130,6 +130,9 @@ func (n *Network) GetLowestMinimumBalance() uint64 {
 	return cmp.Or(n.LowestMinimumBalance, n.Parameters.MinimumBalance)
 }
 
+// IsHaltedAt reports whether governance has halted the chain, and no block follows height.
+func (n *Network) IsHaltedAt(height Height) bool { return n.IsHalted && height >= n.FirstHeight-1 }
+
 // GetLatest returns the latest epoch that the node knows, for a component that outlives epochs. Without Latest it returns n.
 func (n *Network) GetLatest() *Network {
 	if n.Latest == nil {

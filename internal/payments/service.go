@@ -343,8 +343,7 @@ func (s *Service) updateReport(update func(next *report)) {
 	s.reportMutex.Lock()
 	next := *s.report.Load()
 	update(&next)
-	network := s.config.Network.GetLatest()
-	next.hasLastBlock = network.IsHalted && next.heights[chain.NetworkThreshold]+1 >= network.FirstHeight && !next.isClosed
+	next.hasLastBlock = s.config.Network.GetLatest().IsHaltedAt(next.heights[chain.NetworkThreshold]) && !next.isClosed
 	s.report.Store(&next)
 	s.reportMutex.Unlock()
 	s.reportChanged.Broadcast()

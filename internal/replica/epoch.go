@@ -170,7 +170,7 @@ func (r *Replica) allowsRounds() bool { return !r.config.Network.IsHalted && !r.
 
 // reportChainHalt gives StateHalted once the node has the last block of a chain that governance has halted.
 func (r *Replica) reportChainHalt(state State, reason string) (State, string) {
-	if network := r.config.Network; network.IsHalted && r.getDurableHeight(chain.NetworkThreshold)+1 >= network.FirstHeight {
+	if network := r.config.Network; network.IsHaltedAt(r.getDurableHeight(chain.NetworkThreshold)) {
 		return StateHalted, fmt.Sprintf("governance has halted the chain at block %d", network.FirstHeight-1)
 	}
 	return state, reason

@@ -9,6 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -41,6 +42,15 @@ func (c *Chain) ApplyActions(tb testing.TB, actions ...membership.Action) {
 	if err := c.SubmitChange(tb.Context(), change.Sign(c.Network.ChainID, key.GetPublicKey(), key)); err != nil {
 		tb.Fatal(err)
 	}
+}
+
+// ForgeBlock appends a block that lists signed as applied, whatever the rules of execution.
+func (c *Chain) ForgeBlock(signed transfer.Transfer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	id := signed.ComputeID(c.Network.ChainID)
+	c.positions[id] = api.Position{Height: chain.Height(len(c.blocks) + 1)}
+	c.appendBlock(c.getNextTime(), []api.Entry{{ID: id, Outcome: transfer.Applied, Transfer: &signed}})
 }
 
 // ReplaceKey gives the validator at index the key DeriveKey(label, index).
