@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
 )
 
@@ -250,6 +251,7 @@ func listLatencyScenarios() []latencyScenario {
 
 // TestLatency runs in virtual time, so its limits do not depend on the machine.
 func TestLatency(t *testing.T) {
+	testutil.RequireLongTests(t)
 	for _, scenario := range listLatencyScenarios() {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()

@@ -105,6 +105,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [From a start to the first vote](decisions/start-up.md)
 - [A wallet without state](decisions/stateless-wallet.md)
 - [Summit proofs, signed outcomes and ban credit](decisions/summit-proofs.md)
+- [The duration of the tests](decisions/test-duration.md)
 - [A stall from a rise in link delay, and a backoff that outlasted it](decisions/timeout-floor.md)
 - [Proofs for chains of any length](decisions/tip-pages.md)
 - [The cost of a transfer at full load](decisions/transfer-cost.md)

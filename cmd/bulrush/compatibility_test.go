@@ -152,7 +152,7 @@ func (w *workspace) extractRecording(path string) (recorded recording) {
 // TestHomesOfEarlierReleasesResume upgrades the networks that TestRecordHomes has recorded in place, without any command.
 func TestHomesOfEarlierReleasesResume(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob("testdata/compatibility/*/*.zip")
+	paths, err := filepath.Glob("testdata/compatibility/*/" + testutil.SelectCoverage("era-middle.zip", "*.zip"))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %d recordings, with error %v", len(paths), err)
 	}

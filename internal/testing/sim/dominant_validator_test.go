@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The peer is always an era behind, so each of its units can cause an era notice.
@@ -14,7 +16,7 @@ func TestDominantValidatorDoesNotThrottleADistantPeerInShortEras(t *testing.T) {
 		scenario.Seed, scenario.Changes, scenario.Faults, scenario.MinDuration = scenario.Seed+seed, nil, nil, 20*time.Second
 		return scenario
 	}
-	RunSeeds(0, 4, 1, generate, func(result *Result) bool {
+	RunSeeds(0, testutil.SelectCoverage[uint64](2, 4), 1, generate, func(result *Result) bool {
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", result.Scenario.Seed, result.Violation)
 		}

@@ -12,6 +12,7 @@ import (
 
 // The link carries the broadcasts but not twice their rate, so the first six probes fail, with 61 s of backoff.
 func TestKnownIssueProbeBackoffDelaysVotingOnANarrowLink(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	const returnTime, end = 12 * time.Second, 150 * time.Second
 	scenario := newSlowLinkScenario(7, end)
