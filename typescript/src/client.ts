@@ -1,8 +1,9 @@
 import { formatAddress, parseAddress } from "./address.js";
 import { ChainReader } from "./chain.js";
-import { decodeInclusion, type DepositOptions, type DepositPage, DepositReader } from "./deposits.js";
+import { type DepositOptions, type DepositPage, DepositReader } from "./deposits.js";
 import type { Signer } from "./ed25519.js";
 import { bytesToHex, parseHash, parseInteger, requireCondition } from "./encoding.js";
+import { decodeInclusion } from "./history.js";
 import { DEFAULT_THRESHOLD_PERCENT, type Network, parseThreshold } from "./network.js";
 import { CONFIRMATION_COUNT, NodeSet, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
 import { decodeRecord, encodeRecord, parsePayment, type Payment, type PaymentStore, type PaymentTerms } from "./payment.js";
@@ -116,8 +117,8 @@ export class Client {
   }
 
   /**
-   * Yields each deposit once, in order and proved, and retries until options.signal ends or every node has pruned the next block.
-   * Each page merges those of three nodes, or of most that hold the blocks if that is fewer. It is complete if one of them is honest.
+   * Yields each deposit once, in order, with a proof that none is omitted, and retries until options.signal ends or every node has pruned the next block.
+   * For up to 100 addresses and with an archive, it downloads only their entries and states. Otherwise it filters every block.
    */
   streamDeposits(options: DepositOptions): AsyncGenerator<DepositPage, never> {
     return new DepositReader(this.#chain, this.#thresholdPercent, options).streamPages();

@@ -1,8 +1,9 @@
 export { formatAddress, parseAddress } from "./address.js";
 export { Client, type ClientOptions } from "./client.js";
-export type { DepositOptions, DepositPage, Position } from "./deposits.js";
+export type { DepositOptions, DepositPage } from "./deposits.js";
 export { createSigner, parseKeyFile, type Signer } from "./ed25519.js";
 export { VerificationError } from "./encoding.js";
+export type { Position } from "./history.js";
 export { type Network, parseGenesis } from "./network.js";
 export type { Payment, PaymentStore } from "./payment.js";
 export { verifyProofFile } from "./proof/file.js";

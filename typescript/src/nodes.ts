@@ -52,7 +52,7 @@ export function waitForDuration(durationMs: number, signal?: AbortSignal): Promi
   });
 }
 
-export function shuffleNodes(nodes: ApiNode[]): ApiNode[] {
+function shuffleNodes(nodes: ApiNode[]): ApiNode[] {
   return nodes.map((node) => ({ node, rank: Math.random() })).sort((left, right) => left.rank - right.rank).map(({ node }) => node);
 }
 
@@ -92,7 +92,7 @@ export class NodeSet {
 
   /** Avoids node, unless error says only that it lacks some data. */
   recordFailure(node: ApiNode, error: unknown): void {
-    if (error instanceof ConnectError && [Code.NotFound, Code.OutOfRange, Code.Canceled].includes(error.code)) return;
+    if (error instanceof ConnectError && [Code.NotFound, Code.OutOfRange, Code.FailedPrecondition, Code.Canceled].includes(error.code)) return;
     const avoidanceMs = error instanceof VerificationError ? INVALID_AVOIDANCE_MS : UNREACHABLE_AVOIDANCE_MS;
     node.avoidedUntilMs = Math.max(node.avoidedUntilMs, performance.now() + avoidanceMs);
   }

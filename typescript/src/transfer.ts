@@ -1,11 +1,17 @@
 import { formatAddress } from "./address.js";
 import { isValidSignature, SIGNATURE_BYTES, type Signer } from "./ed25519.js";
 import {
-  bytesToHex, computeHash, concatBytes, Domain, encodeUnsigned, parseHash, parseHex, parseInteger, parseObject, parseString, requireCondition, utf8ToBytes,
+  bytesToHex, computeHash, concatBytes, Domain, encodeUnsigned, HASH_BYTES, parseHash, parseHex, parseInteger, parseObject, parseString, type Reader,
+  requireCondition, utf8ToBytes,
 } from "./encoding.js";
+import type { Transfer as TransferMessage } from "./generated/bulrush/v1/bulrush_pb.js";
 import type { Network } from "./network.js";
 
 export const MAX_REFERENCE_BYTES = 32;
+/** The sizes of the binary form without and with its signature. */
+export const FIELD_BYTES = 2 * HASH_BYTES + 4 * 8 + 1 + MAX_REFERENCE_BYTES;
+export const TRANSFER_BYTES = FIELD_BYTES + SIGNATURE_BYTES;
+const REFERENCE_DECODER = new TextDecoder("utf-8", { ignoreBOM: true });
 const COMMON_FIELDS = ["sender", "recipient", "amount"] as const;
 const CURRENT_FIELDS = [...COMMON_FIELDS, "payment_id", "expires_at", "max_fee", "reference"] as const;
 
@@ -48,6 +54,22 @@ function encodeFields({ sender, recipient, amount, paymentId, expiresAt, maxFee,
   return concatBytes(sender, recipient, ...[amount, paymentId, expiresAt, maxFee].map((value) => encodeUnsigned(8, value)), encodeReference(reference));
 }
 
+/** The inverse of encodeFields. */
+export function readTransfer(reader: Reader): Transfer {
+  const [sender, recipient, amount, paymentId] = [reader.readHash(), reader.readHash(), reader.readUnsigned(8), BigInt(`0x${bytesToHex(reader.readBytes(8))}`)];
+  const [expiresAt, maxFee, referenceSize] = [reader.readUnsigned(8), reader.readUnsigned(8), reader.readUnsigned(1)];
+  return { sender, recipient, amount, paymentId, expiresAt, maxFee, reference: REFERENCE_DECODER.decode(reader.readBytes(MAX_REFERENCE_BYTES).subarray(0, referenceSize)) };
+}
+
+export function decodeTransferMessage(message: TransferMessage | undefined): Transfer {
+  requireCondition(message, "an entry lacks its transfer");
+  const { sender, recipient, amount, nonce, paymentId, expiresAt, maxFee, reference } = message;
+  const common = { sender: parseHash("sender", sender), recipient: parseHash("recipient", recipient), amount: parseInteger("amount", amount) };
+  return nonce === undefined
+    ? { ...common, paymentId, reference, expiresAt: parseInteger("expires_at", expiresAt), maxFee: parseInteger("max_fee", maxFee) }
+    : buildNonceTransfer(common, parseInteger("nonce", nonce));
+}
+
 /** Returns the binary form that SubmitBatch takes. */
 export function encodeTransfer(signed: SignedTransfer): Uint8Array {
   return concatBytes(encodeFields(signed), signed.signature);
@@ -74,7 +96,7 @@ export async function verifyTransferSignature(chainId: Uint8Array, signed: Signe
 }
 
 /** Returns a transfer from before rules version 2. */
-export function buildNonceTransfer(fields: Pick<Transfer, "sender" | "recipient" | "amount">, nonce: number): Transfer {
+function buildNonceTransfer(fields: Pick<Transfer, "sender" | "recipient" | "amount">, nonce: number): Transfer {
   return { ...fields, nonce, paymentId: 0n, expiresAt: 0, maxFee: 0, reference: "" };
 }
 
@@ -103,9 +125,9 @@ export function formatTransfer({ sender, recipient, amount, paymentId, expiresAt
   return nonce === undefined ? { ...common, payment_id: String(paymentId), expires_at: expiresAt, max_fee: maxFee, reference } : { ...common, nonce };
 }
 
-export function summarizeTransfer(network: Network, transfer: Transfer): TransferSummary {
+export function summarizeTransfer(network: Network, transfer: Transfer, id = computeTransferId(network.chainId, transfer)): TransferSummary {
   return {
-    id: bytesToHex(computeTransferId(network.chainId, transfer)), amount: transfer.amount, reference: transfer.reference,
+    id: bytesToHex(id), amount: transfer.amount, reference: transfer.reference,
     sender: formatAddress(network, transfer.sender), recipient: formatAddress(network, transfer.recipient),
   };
 }

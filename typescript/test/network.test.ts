@@ -14,9 +14,12 @@ import { chromium } from "playwright-core";
 
 import { DirectoryStore } from "../src/directory-store.js";
 import { concatBytes, encodeUnsigned } from "../src/encoding.js";
-import { ReadDepositsResponseSchema, SubmitStreamResponseSchema, type TaggedResultSchema } from "../src/generated/bulrush/v1/bulrush_pb.js";
 import {
-  Client, createSigner, type FinalResult, formatAddress, type Network, parseGenesis, parseKeyFile, type PaymentStore, type Signer, VerificationError, verifyProofFile,
+  ListAccountTransfersResponseSchema, ReadBlocksResponseSchema, ReadDepositsResponseSchema, SubmitStreamResponseSchema, type TaggedResultSchema,
+} from "../src/generated/bulrush/v1/bulrush_pb.js";
+import {
+  Client, createSigner, type DepositPage, type FinalResult, formatAddress, type Network, parseGenesis, parseKeyFile, type PaymentStore, type Signer, VerificationError,
+  verifyProofFile,
 } from "../src/index.js";
 import { Devnet, waitUntil } from "./devnet.js";
 import type { PageInput, payAndVerify } from "./page.js";
@@ -45,14 +48,14 @@ async function createAccount(): Promise<{ signer: Signer; address: string }> {
 }
 
 /** Returns a client whose calls of one method get the body that change returns, unless that is undefined. */
-function createDeceivedClient(method: string, change: (body: Uint8Array, url: string) => Uint8Array | undefined) {
+function createDeceivedClient(method: string, change: (body: Uint8Array) => Uint8Array | undefined) {
   const deceived = {
     changedCount: 0,
     client: new Client({ network, nodes: devnet.nodeUrls, fetch: async (url, options) => {
       const response = await fetch(url, options);
       if (!(url as string).endsWith(method) || !response.ok) return response;
       const body = new Uint8Array(await response.arrayBuffer());
-      const changed = change(body, url as string);
+      const changed = change(body);
       if (changed) deceived.changedCount++;
       return new Response(Uint8Array.from(changed ?? body), { headers: { "Content-Type": response.headers.get("Content-Type")! } });
     } }),
@@ -124,23 +127,39 @@ test("concurrent runs after a proved expiry share one successor", async () => {
   assert.deepEqual([balance, spendableBalance], [9000 - 1001, 9000 - 1001 - network.epochs[0].lowestMinimumBalance]);
 });
 
-test("two nodes cannot hide or forge a deposit, and a reference arrives unchanged", async () => {
+test("no node can hide or forge a deposit, and a reference arrives unchanged", async () => {
   const [{ address }, reference] = [await createAccount(), "\ufeff\0\"😀"];
   const paid = await client.sendPayment(payer, new MemoryStore(), { recipient: address, amount: 1000, reference });
-  const deceived = createDeceivedClient("ReadDeposits", (body, url) => {
-    const [page, nodeIndex] = [fromBinary(ReadDepositsResponseSchema, body), devnet.nodeUrls.findIndex((nodeUrl) => url.startsWith(`${nodeUrl}/`))];
-    if (nodeIndex > 2 || page.entries.length === 0) return undefined;
-    if (nodeIndex < 2) page.entries = [];
+  assert.ok(paid.status === "final");
+  const manyAddresses = Array<string>(101).fill(address);
+  const changeHistory = (isHidden: boolean) => (body: Uint8Array) => {
+    const page = fromBinary(ListAccountTransfersResponseSchema, body);
+    if (isHidden) page.entries = [];
     else page.entries[0]!.entry!.transfer!.amount++;
+    return toBinary(ListAccountTransfersResponseSchema, page);
+  };
+  const changeBlock = (isHidden: boolean) => (body: Uint8Array) => {
+    const page = fromBinary(ReadBlocksResponseSchema, body);
+    if (isHidden) page.blocks[0]!.packedTransfers = new Uint8Array();
+    else page.blocks[0]!.packedTransfers[32]! ^= 1;
+    return toBinary(ReadBlocksResponseSchema, page);
+  };
+  const changeSelection = (body: Uint8Array) => {
+    const page = fromBinary(ReadDepositsResponseSchema, body);
+    page.entries[0]!.entry!.transfer!.amount++;
     return toBinary(ReadDepositsResponseSchema, page);
-  });
-  for (let runCount = 0; runCount < 10; runCount++) {
-    for await (const { deposits } of deceived.client.streamDeposits({ addresses: [address], from: paid.status === "final" ? paid : undefined })) {
-      assert.deepEqual(deposits.map((deposit) => [deposit.id, deposit.amount, deposit.reference]), [[paid.id, 1000, reference]]);
-      break;
-    }
+  };
+  // Only the archive serves histories, so blocks replace its false ones. The last of the five nodes that is asked for blocks is honest.
+  for (const { method, change, changeCount, ...options } of [
+    ...[true, false].map((isHidden) => ({ method: "ListAccountTransfers", change: changeHistory(isHidden), changeCount: 1, addresses: [address] })),
+    ...[true, false].map((isHidden) => ({ method: "ReadBlocks", change: changeBlock(isHidden), changeCount: 4, addresses: manyAddresses })),
+    { method: "ReadDeposits", change: changeSelection, changeCount: 4, addresses: [address], skipCompleteness: true },
+    { method: "ReadBlocks", change: changeBlock(true), changeCount: 0, addresses: [address] },
+  ]) {
+    const deceived = createDeceivedClient(method, (body) => (deceived.changedCount < 4 ? change(body) : undefined));
+    const { deposits }: DepositPage = (await deceived.client.streamDeposits({ ...options, from: paid }).next()).value;
+    assert.deepEqual([deposits.map((deposit) => [deposit.id, deposit.amount, deposit.reference]), deceived.changedCount], [[[paid.id, 1000, reference]], changeCount]);
   }
-  assert.ok(deceived.changedCount >= 10);
 });
 
 test("the deposit service credits each payment once while it and validators are killed, as the statement confirms", async () => {

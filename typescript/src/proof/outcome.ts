@@ -45,6 +45,16 @@ export function readPath(reader: Reader): Uint8Array[] {
   return reader.readList(MAX_PATH_LENGTH, () => reader.readHash());
 }
 
+/** The last inner node at each depth of a path. Neighboring leaves share most, so a statement needs a fifth of the hashes. */
+const recentNodes: { left: Uint8Array; right: Uint8Array; parent: Uint8Array }[] = [];
+
+function hashChildren(depth: number, left: Uint8Array, right: Uint8Array): Uint8Array {
+  const recent = recentNodes[depth];
+  if (recent && equalBytes(recent.left, left) && equalBytes(recent.right, right)) return recent.parent;
+  // A path can be a view of a large response.
+  return (recentNodes[depth] = { left: Uint8Array.from(left), right: Uint8Array.from(right), parent: computeHash(Domain.innerNode, left, right) }).parent;
+}
+
 /** Returns the root of a tree of count leaves. */
 export function computePathRoot(leaf: Uint8Array, index: number, count: number, path: Uint8Array[]): Uint8Array {
   requireCondition(index < count, `index is ${index}, expected less than ${count}`);
@@ -53,7 +63,7 @@ export function computePathRoot(leaf: Uint8Array, index: number, count: number, 
     if (index % 2 === 0 && index === lastIndex) continue;
     const sibling = path[usedCount++];
     requireCondition(sibling, "the Merkle path is too short");
-    node = index % 2 === 0 ? computeHash(Domain.innerNode, node, sibling) : computeHash(Domain.innerNode, sibling, node);
+    node = index % 2 === 0 ? hashChildren(usedCount, node, sibling) : hashChildren(usedCount, sibling, node);
   }
   requireCondition(usedCount === path.length, "the Merkle path is too long");
   return computeHash(Domain.root, encodeUnsigned(4, count), node);
@@ -64,17 +74,27 @@ export function getFee(network: Network, commit: ProvedCommit): number {
   return commit.stateRoot ? findEpoch(network, commit.height).fee : 0;
 }
 
-export function verifyInclusion(network: Network, commit: ProvedCommit, { transfer, outcome, index, path }: Inclusion): FinalResult {
+export function computeLeaf(id: Uint8Array, outcome: unknown): Uint8Array {
   const outcomeIndex = OUTCOMES.findIndex((name) => name === outcome);
-  requireCondition(outcomeIndex >= 0, `the outcome is none of ${OUTCOMES.join(", ")}`);
-  const leaf = computeHash(Domain.leaf, computeTransferId(network.chainId, transfer), Uint8Array.of(outcomeIndex + 1));
-  const { height, timeMs, thresholdPercent, outcomeCount, outcomeRoot } = commit;
-  requireCondition(equalBytes(computePathRoot(leaf, index, outcomeCount, path), outcomeRoot), `the transfer is not at height ${height}, index ${index}`);
+  requireCondition(outcomeIndex >= 0, "the outcome is unknown");
+  return computeHash(Domain.leaf, id, Uint8Array.of(outcomeIndex + 1));
+}
+
+export function verifyInclusion(network: Network, commit: ProvedCommit, inclusion: Inclusion): FinalResult {
+  const [{ outcome, index, path }, id] = [inclusion, computeTransferId(network.chainId, inclusion.transfer)];
+  const root = computePathRoot(computeLeaf(id, outcome), index, commit.outcomeCount, path);
+  requireCondition(equalBytes(root, commit.outcomeRoot), `the transfer is not at height ${commit.height}, index ${index}`);
+  return buildFinalResult(network, commit, id, inclusion);
+}
+
+/** Returns the result of a transfer whose leaf is under the outcome root of commit. */
+export function buildFinalResult(network: Network, commit: ProvedCommit, id: Uint8Array, { transfer, outcome, index }: Omit<Inclusion, "path">): FinalResult {
+  const { height, timeMs, thresholdPercent } = commit;
   // The commits of a retired set end at a known time, so its keys cannot prove a result for a later transfer.
   const isEarly = "expiresAt" in transfer && timeMs / 1000 + network.windowSeconds < transfer.expiresAt;
   requireCondition(!isEarly, `the block at height ${height} precedes the transfer's window`);
   return {
-    status: "final", outcome: OUTCOMES[outcomeIndex]!, ...summarizeTransfer(network, transfer), fee: getFee(network, commit), height, index, timeMs, thresholdPercent,
+    status: "final", outcome: outcome as Outcome, ...summarizeTransfer(network, transfer, id), fee: getFee(network, commit), height, index, timeMs, thresholdPercent,
   };
 }
 

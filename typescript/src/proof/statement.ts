@@ -55,6 +55,7 @@ export function summarizeAccount(network: Network, publicKey: Uint8Array, { isGe
 /** Checks the fields of a balance file against the commits that it proves. */
 export class StatementVerifier {
   readonly #commits: Map<number, ProvedCommit>;
+  #previousPath: Uint8Array[] = [];
 
   constructor(private readonly network: Network, private readonly publicKey: Uint8Array, commits: ProvedCommit[]) {
     this.#commits = new Map(commits.map((commit) => [commit.height, commit]));
@@ -63,9 +64,9 @@ export class StatementVerifier {
   verifyFields(file: Partial<Record<"state" | "earlier_state" | "entries" | "opening" | "closing", unknown>>): Statement {
     const later = this.#verifyState(file.state);
     const earlier = file.earlier_state === undefined ? later : this.#verifyState(file.earlier_state);
-    const entries = parseList("entries", file.entries ?? []).map((entry) => this.#verifyEntry(entry));
-    const expectedCount = later.entryCount - earlier.entryCount;
-    requireCondition(entries.length === expectedCount, `the file has ${entries.length} entries, expected ${expectedCount}`);
+    const [values, expectedCount] = [parseList("entries", file.entries ?? []), later.entryCount - earlier.entryCount];
+    requireCondition(values.length === expectedCount, `the file has ${values.length} entries, expected ${expectedCount}`);
+    const entries = values.map((entry) => this.#verifyEntry(entry));
     for (const [position, { height, index }] of entries.entries()) {
       const previous = entries[position - 1] ?? { height: earlier.height, index: Infinity };
       const isInOrder = height <= later.height && (height - previous.height || index - previous.index) > 0;
@@ -94,9 +95,11 @@ export class StatementVerifier {
   }
 
   #verifyEntry(value: unknown): StatementEntry {
-    const fields = parseObject("an entry", value, ["height", "index", "time_ms", "transfer", "outcome", "path", "collected_fees"]);
+    const fields = parseObject("an entry", value, ["height", "index", "time_ms", "transfer", "outcome", "path", "shared_count", "collected_fees"]);
     const [commit, index] = [this.#getCommit(fields.height), parseInteger("index", fields.index)];
-    const { height } = commit;
+    const [{ height }, sharedOffset] = [commit, this.#previousPath.length - parseInteger("shared_count", fields.shared_count ?? 0)];
+    requireCondition(sharedOffset >= 0, `the entry at height ${height} shares more hashes than the previous path has`);
+    const path = this.#previousPath = [...parseList("path", fields.path ?? []).map((hash) => parseHash("path", hash)), ...this.#previousPath.slice(sharedOffset)];
     requireCondition(commit.stateRoot && fields.time_ms === commit.timeMs, `the entry at height ${height} has another time than its block`);
     if (fields.transfer === undefined) {
       const balanceChange = getFee(this.network, commit) * commit.outcomeCount;
@@ -105,7 +108,6 @@ export class StatementVerifier {
       return { height, index, balanceChange };
     }
     const signed = parseTransfer(fields.transfer);
-    const path = parseList("path", fields.path ?? []).map((hash) => parseHash("path", hash));
     const transfer = verifyInclusion(this.network, commit, { transfer: signed, outcome: fields.outcome, index, path });
     const amount = transfer.outcome === "applied" ? transfer.amount : 0;
     const [credit, isSender] = [equalBytes(signed.recipient, this.publicKey) ? amount : 0, equalBytes(signed.sender, this.publicKey)];
