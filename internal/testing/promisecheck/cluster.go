@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -240,7 +241,7 @@ level = %q
 func (c *Cluster) buildGenesis() {
 	var accountList strings.Builder
 	accountList.WriteString("address,balance\n")
-	for _, wallet := range c.load.wallets {
+	for _, wallet := range append(slices.Clone(c.load.wallets), c.load.funder) {
 		fmt.Fprintf(&accountList, "%s,%d\n", wallet.address, c.record.Balances[wallet.address])
 	}
 	requireSuccess(os.WriteFile(c.getPath("keys", "accounts.csv"), []byte(accountList.String()), 0o600))

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -38,6 +39,8 @@ type Wallet struct {
 type Load struct {
 	cluster *Cluster
 	wallets []*Wallet
+	// funder sends only during the settlement.
+	funder *Wallet
 	// The first senderCount wallets send repeatedly. Each other wallet sends at most one transfer.
 	senderCount    int
 	singleUseCount atomic.Int64
@@ -72,7 +75,8 @@ func newLoad(c *Cluster) *Load {
 			c.record.Balances[wallet.address] += 1 << 32
 		}
 	}
-	c.record.Balances[load.getPayer().address] = 1 << 30
+	load.funder = newWallet(c.options.seed, math.MaxUint64)
+	c.record.Balances[load.getPayer().address], c.record.Balances[load.funder.address] = 1<<30, 1<<40
 	return load
 }
 

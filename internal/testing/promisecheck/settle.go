@@ -15,8 +15,11 @@ import (
 	"time"
 )
 
-// maxExpiryQueryCount is the limit of one GetExpiryProofs call.
-const maxExpiryQueryCount = 256
+const (
+	// maxExpiryQueryCount is the limit of one GetExpiryProofs call.
+	maxExpiryQueryCount = 256
+	fundingAmount       = 1_000_000
+)
 
 type expiryQuery struct {
 	ID        string `json:"id"`
@@ -54,9 +57,29 @@ func (c *Cluster) settleTransfers() {
 			return
 		}
 		for batch := range slices.Chunk(ids, maxExpiryQueryCount) {
-			c.load.submitTransfers(chooseValue(c.random, c.listHonestNodes()...), batch, defaultThreshold, submitTimeout)
+			results := c.load.submitTransfers(chooseValue(c.random, c.listHonestNodes()...), batch, defaultThreshold, submitTimeout)
+			ids = append(ids, c.signFundings(results, deadline)...)
 		}
 	}
+}
+
+// signFundings returns a transfer to each sender that cannot pay the fee of a transfer which expires after deadline.
+// Without funds, such a transfer could be neither final nor expired.
+func (c *Cluster) signFundings(results []Result, deadline time.Time) (ids []string) {
+	isFunded := map[string]bool{}
+	for _, result := range results {
+		refused := c.record.Transfers[result.ID]
+		if result.Reason == "insufficient_funds" && refused.ExpiresAt > uint64(deadline.Unix()) && !isFunded[refused.Sender] {
+			c.logEvent("funding %s for transfer %s", refused.Sender, result.ID)
+			funder := c.load.funder
+			funding := Transfer{
+				Sender: funder.address, Recipient: refused.Sender, Amount: fundingAmount, PaymentID: c.random.Uint64(),
+				ExpiresAt: getExpiry(c.getWindow() / 2), MaxFee: transferFee,
+			}
+			ids, isFunded[refused.Sender] = append(ids, c.load.signTransfer(funding, funder.key)), true
+		}
+	}
+	return ids
 }
 
 // auditCertificates reads a certificate at or above the height of every recorded proof.
