@@ -42,6 +42,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [When a node records evidence](decisions/deferred-evidence.md)
 - [Disk use passed the cap](decisions/disk-cap.md)
 - [Shard counts and relays](decisions/dissemination.md)
+- [Distant validators, and a thousand](decisions/distance.md)
 - [Top-ups, provisional results and early proofs](decisions/earlier-results.md)
 - [Choosing entry nodes](decisions/entry-nodes.md)
 - [Proofs of expiry](decisions/expiry-proofs.md)
