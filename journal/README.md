@@ -26,6 +26,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The testbed's checker excused too much](decisions/checker-exemptions.md)
 - [Commands and errors that broke their documentation](decisions/client-contracts.md)
 - [A client that trusts no node](decisions/client-proofs.md)
+- [The client without nonces](decisions/client-size.md)
 - [Closed inbound ports can interrupt finality](decisions/closed-inbound-ports.md)
 - [The coded broadcast format](decisions/coded-broadcast.md)
 - [Shared bodies and columns](decisions/columns.md)

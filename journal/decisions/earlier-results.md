@@ -56,7 +56,7 @@ That leader serves the proof from the `Advance` in which it reaches 33%. The cli
   signer states at least that height, and the read waits for it.
 
 **Hostile nodes.** A provisional result stops no timer and causes no penalty, since a lost block looks like a lie. An attempt takes three, and a height causes at most three calls, one per entry node.
-The earlier request for the next proof still runs beside that call, so a silent collector leaves the latency as it was.
+The earlier request for the next proof still ran beside that call, so a silent collector left the latency as it was. [One query](client-size.md) now does both.
 
 ## What failed
 

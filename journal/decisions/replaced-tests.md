@@ -64,3 +64,16 @@ The history checker's rules `pruned-but-stored` and `pruned-result` now excuse a
 `TestPrunedBlockMayBeStoredLaterOnlyAfterItsFirstFetch` requires a violation in each other case.
 
 `TestFanOutPrefersThePeersThatThisNodeArbitrates` observes 340 ms instead of 1 s, in which the [higher handshake rate](start-up.md) would exhaust the node's own half. It still requires 100 dials, and allows fewer to the other half.
+
+## The client's queues and deposit streams
+
+| test | replacement |
+| --- | --- |
+| `TestStalledRoutesShareOneTimer`, `TestHedgeBudgetGrowsWithSubmissions` | Routes have no timers. `TestHedgesWaitForTheirBudget` requires the budget's count of hedges, and then exactly one per transfer. |
+| `TestBusyClientRequestsTheNextProofAhead` | That request is gone. `TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock` still requires no delay behind a silent collector, and now also the early result at 40%. |
+| `TestTwoNodesCannotFalsifyDeposits`, and its TypeScript version | `TestNoNumberOfNodesCanOmitOrFalsifyADeposit` has four lying nodes of five, or the only one. `TestSelectingNodeCannotFalsifyDeposits` keeps the other changes for `SkipCompleteness`. |
+| `TestDepositsNeedMostOfTheNodesThatHoldTheBlocks` | One node suffices now: `TestDepositsNeedOneNodeThatHoldsTheBlocks`. |
+| `TestSkipProofsTakesTheNodesAccount/history` | Removed, since a history is always proved. |
+| `TestSlowDownloadExtendsThePageTimeout` | The download takes five minutes as before, but reports no progress. |
+
+promisecheck's rule `P11-unsettled` is unchanged. A sender without the fee could sign a transfer that expires 20 minutes later, which can have no proof. The settlement now funds that sender from a further genesis account, so the transfer must become final.

@@ -1,0 +1,37 @@
+# The client without nonces
+
+**Problem.** `client/` had 7,178 lines, against 7,508 with nonces, and the goal was 6,008. Much of it still had the shape that nonces had required. It now has 6,007,
+of which about 700 are for features that the earlier client lacked: deposits, statements and validator changes.
+
+| change | lines |
+| --- | --- |
+| Each transfer waits in one of three queues. Before, each sender had a route with a timer, a retry state and a list of transfers, and a refused transfer needed a route of its own. Final and provisional results share one group per height, and the commit cache has fixed slots. | -440 |
+| One page loop, one reader of envelopes, one function for proof files. A page's timeout doubles, in place of a count of its bytes. A history is always proved. With complete deposit streams, which added 60. | -235 |
+| One query for a commit, one call-and-check for reads, and one definition of `Transfer` and `Outcome`. A decoder of 15 lines moved to `convert`. | -130 |
+| The first provisional result starts the ordinary query for its block, at the collector and the entry node. That replaces the separate call to the collector and the request for the next block. The calls of a stream are one `errgroup`. | -135 |
+| `Status` and `Reason` are defined once, in `types`, with their comments | -35 |
+| One wait for the block time, one place for the client's own refusals, one signal of overload, one search for a usable node | -135 |
+| Seven short files joined others, which saves only their imports | -50 |
+
+## Scheduling
+
+`go test ./client -run TestLatency -v`, means of 10 to 14 runs, in ms:
+
+| scenario | p99 with routes | each transfer alone | and a silent node loses all its transfers at once |
+| --- | --- | --- | --- |
+| honest; hostile mix | 211; 211 | 210; 211 (one run) | 210; 211 |
+| 90 nodes go silent | 425 | 465 (one run) | 315 |
+| 240 nodes go silent | 506 | 505 (one run) | 490 |
+| the near sites go silent | 874 | 840 (four runs) | 818 |
+| one sender loses its nodes | 313 | 497 (one run) | 313 |
+
+During an outage of all nodes, a transfer now takes 3.5 copies instead of 2.8, because a busy sender's transfers no longer share one backoff. The recovery is as quick.
+
+## What failed
+
+- Moving all transfers of a silent node raised the copies in a stall from 1.015 to 1.051 per transfer, since every node is silent then. It now needs a recent result from another node.
+- A node that had censored one transfer looked silent between two results, and a test failed in 4 of 10 runs. A node is not silent if it has served a later transfer.
+- Without the probe that a replacement for a failed node must pass, 24 lines go, but the p90 with 240 silent nodes rises from 209 to 337 ms. It stays.
+- Without the share of refusals as a second signal of overload, the p99 of the two overload scenarios is 2% higher, and no higher than with routes. It went.
+- Ranking a query's errors with a sort, and proving the reported heights in descending order, were no shorter.
+- Only `SubmitBatch`, without the duplex stream, would save about 75 lines. It was not built: each message would cost the node a call.
