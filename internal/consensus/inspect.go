@@ -33,8 +33,8 @@ func (c *Core) GetStallTime() (since time.Duration, isStalled bool) {
 	return c.pacemaker.GetEntryTime(), c.isStalled()
 }
 
-// HasBackedOff reports whether rounds go on without a quorum that would certify a block.
-func (c *Core) HasBackedOff() bool { return c.pacemaker.HasBackedOff() }
+// IsCertificationStalled reports whether rounds go on without a quorum that would certify a block.
+func (c *Core) IsCertificationStalled() bool { return c.pacemaker.IsCertificationStalled() }
 
 // ListEvidence returns the recorded and the unrecorded evidence.
 func (c *Core) ListEvidence() []*chain.Evidence {

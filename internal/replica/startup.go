@@ -144,7 +144,7 @@ func (r *Replica) encodeStartupResponse(validator chain.ValidatorIndex, query *w
 	report := r.signing.BuildReport(r.now, r.config.Timing.IdleRound)
 	return wire.Encode(getEraAfter(r.getDurableCheckpoint()), &wire.StartupResponse{
 		Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold], VoteHeight: r.core.FindHighestVote(),
-		HasLostData: r.barrier.hasLostData && !r.recovery.hasCaughtUp, HoldsLease: report.HoldsLease, IsStalled: report.IsStalled || r.core.HasBackedOff(),
+		HasLostData: r.barrier.hasLostData && !r.recovery.hasCaughtUp, HoldsLease: report.HoldsLease, IsStalled: report.IsStalled || r.core.IsCertificationStalled(),
 		Header: r.findHighestReceivedHeader(validator),
 	})
 }

@@ -341,7 +341,8 @@ func (m *Machine) repeatQueries(now time.Duration) {
 		m.output.Deadline = min(m.output.Deadline, time.Duration(m.timers.poll))
 	}
 	m.timers.stallQuery = max(m.timers.stallQuery, timer(m.progress.time+stallQueryDelay))
-	if m.timers.stallQuery.restartIfExpired(now, stallQueryInterval) {
+	interval := min(max(time.Duration(len(m.reports))*time.Second/stallQueryRate, minStallQueryInterval), maxStallQueryInterval)
+	if m.timers.stallQuery.restartIfExpired(now, interval) {
 		m.output.QueryPeerCount = len(m.reports)
 	}
 	m.output.Deadline = min(m.output.Deadline, time.Duration(m.timers.stallQuery))

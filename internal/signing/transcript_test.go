@@ -180,17 +180,19 @@ func TestTranscripts(t *testing.T) {
 }
 
 func TestQueriesFollowTheirTimers(t *testing.T) {
-	network, _ := testkit.NewNetwork([]chain.Weight{1, 1, 1, 1, 1, 1, 1}, chain.GetDefaultParameters())
 	for name, testCase := range map[string]struct {
+		validatorCount                                   int
 		home                                             Home
 		isGrowing                                        bool
 		expectedPolls, expectedQueries, expectedRequests int
 	}{
-		"own lease on a growing chain": {NewFirstHome(), true, 0, 0, 10},
-		"own lease in a stall":         {NewFirstHome(), false, 0, 10, 10},
-		"standby in a stall":           {Home{}, false, 30, 10, 0},
-		"standby of a silent holder":   {Home{}, true, 40, 0, 8},
+		"own lease on a growing chain": {7, NewFirstHome(), true, 0, 0, 10},
+		"own lease in a stall":         {300, NewFirstHome(), false, 0, 10, 10},
+		"own lease in a small stall":   {7, NewFirstHome(), false, 0, 38, 10},
+		"standby in a stall":           {300, Home{}, false, 30, 10, 0},
+		"standby of a silent holder":   {7, Home{}, true, 40, 0, 8},
 	} {
+		network, _ := testkit.NewNetwork(slices.Repeat([]chain.Weight{1}, testCase.validatorCount), chain.GetDefaultParameters())
 		machine := NewMachine(Config{Network: network, Key: testkit.NewSigner(0)}, testCase.home, network.GetEraStart(nil), 0)
 		queryCounts, requestCount, input := map[int]int{}, 0, Input{IsCurrent: true}
 		for now := time.Duration(0); now < 10*time.Second; {
@@ -205,7 +207,7 @@ func TestQueriesFollowTheirTimers(t *testing.T) {
 				now = min(now, time.Duration(input.CertifiedHeight+1)*100*time.Millisecond)
 			}
 		}
-		if queryCounts[pollPeerCount] != testCase.expectedPolls || queryCounts[7] != testCase.expectedQueries || requestCount != testCase.expectedRequests {
+		if queryCounts[pollPeerCount] != testCase.expectedPolls || queryCounts[testCase.validatorCount] != testCase.expectedQueries || requestCount != testCase.expectedRequests {
 			t.Errorf("%s: queries by peer count %v and %d requests in 10 s, expected %+v", name, queryCounts, requestCount, testCase)
 		}
 	}

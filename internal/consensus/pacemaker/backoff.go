@@ -36,8 +36,8 @@ const (
 // backoffState is reset by each certificate.
 type backoffState struct {
 	certifiedRound chain.Round
-	// delayedRoundCount is the number of rounds that the backoff has delayed.
-	delayedRoundCount int
+	// Of overdueRoundCount rounds with an overdue certificate, the backoff has delayed delayedRoundCount.
+	overdueRoundCount, delayedRoundCount int
 	// exemptRoundCount is the number of further rounds that returns have exempted.
 	exemptRoundCount int
 	hasReturned      map[chain.ValidatorIndex]bool
@@ -64,8 +64,10 @@ func (p *Pacemaker) RecordReturn(validator chain.ValidatorIndex, weight chain.We
 	p.exemptRoundCount += 1 + int(weight*sharedReturnRounds/p.config.TotalWeight)
 }
 
-// HasBackedOff reports whether the backoff has delayed backoffDoublingRounds rounds since the last certificate.
-func (p *Pacemaker) HasBackedOff() bool { return p.delayedRoundCount >= backoffDoublingRounds }
+// IsCertificationStalled reports whether a certificate has been overdue for backoffDoublingRounds rounds, delayed or not.
+func (p *Pacemaker) IsCertificationStalled() bool {
+	return p.overdueRoundCount >= backoffDoublingRounds
+}
 
 // IsCertificateOverdue reports whether the backoff applies, and so reads Progress.IsQuorumAligned.
 func (p *Pacemaker) IsCertificateOverdue(progress *Progress) bool {
@@ -86,8 +88,11 @@ func (p *Pacemaker) evaluateBackoff(progress *Progress) backoffMode {
 
 // countBackoffRound accounts for the round that ends.
 func (p *Pacemaker) countBackoffRound(now time.Duration) {
+	if p.backoff == backoffNone {
+		return
+	}
+	p.overdueRoundCount++
 	switch {
-	case p.backoff == backoffNone:
 	case p.exemptRoundCount > 0:
 		p.exemptRoundCount--
 	case p.backoff == backoffActive && now >= p.enteredAt+p.getDelayedRoundDuration()/2:
