@@ -62,6 +62,9 @@ The limit now applies to the oldest unacknowledged message. Packets per message 
 
 An idle path now lasts 55 s. A firewall that forgets a flow after 30 s therefore drops some datagrams to the dialing end.
 
+Each path's limit starts with its first lost message, so when a filter dropped all datagrams of 81 processes, they still made 7.5 instead of 11.7 blocks a second after 45 s.
+A node that has received no datagram from anyone for 3 s therefore probes each path before it uses it again. The same filter then cost 11 blocks in all.
+
 **Shards.** The code for a block of 320 KB was 5 of 8, whose shards of 64 KB just missed a datagram. Each took two or three TCP segments and an acknowledgment.
 The cost model now counts such a shard as two messages, which gives 8 of 12: half the packets and 6% fewer bytes. Above 896 KB nothing changes.
 Without that limit a proposal of 2 MB had 40 of 52 shards in two groups, and a test's relay refused the largest one.

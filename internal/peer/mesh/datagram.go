@@ -86,6 +86,13 @@ func (s *datagramSession) checkPath(now time.Duration) (isConfirmed, isProbeDue 
 	return false, true
 }
 
+// endPath makes the next message take the connection, until a probe is acknowledged.
+func (s *datagramSession) endPath() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.confirmedUntil = 0
+}
+
 // recordSend reports whether the datagram must request an acknowledgment. The caller holds s.mutex.
 func (s *datagramSession) recordSend(now time.Duration, hasMessages bool) (requestsAcknowledgment bool) {
 	switch {

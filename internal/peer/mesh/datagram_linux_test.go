@@ -95,6 +95,20 @@ func TestDatagramSocketOpensOnceItsPortIsFree(t *testing.T) {
 	confirmDatagramPath(t, dialer, acceptor)
 }
 
+func TestSilenceOfAllPeersEndsAConfirmedPath(t *testing.T) {
+	t.Parallel()
+	meshes := newFixture(t, 2).startValidators(disableProbes, func(durations *timing) { durations.maxDatagramSilence = 0 })
+	confirmDatagramPath(t, meshes[0], meshes[1])
+	_, blocked := waitForDatagramSocket(t, meshes[1], 0)
+	blocked.mutex.Lock()
+	blocked.receivedSequence = 1 << 60
+	blocked.mutex.Unlock()
+	meshes[0].Send(1, transport.LaneDatagram, []byte{2})
+	if message := receiveData(t, meshes[1].Live); !bytes.Equal(message.Data, []byte{2}) {
+		t.Errorf("received %v, expected the message after the silence", message.Data)
+	}
+}
+
 func TestBlockedDatagramsLoseNoMessage(t *testing.T) {
 	t.Parallel()
 	meshes := newFixture(t, 2).startValidators()

@@ -126,6 +126,7 @@ func (m *Mesh) deliverDatagram(link *connection, socket *datagramSocket, content
 	}
 	link.peer.receivedBytes.Add(uint64(size))
 	m.counters.receivedDatagramCount.Add(1)
+	m.outbox.silenceDeadline.Store(int64(now + m.timing.maxDatagramSilence))
 	reader := frameReader{mesh: m, link: link}
 	for _, message := range content.messages {
 		reader.deliverMessage(transport.LaneLive, m.Live, incomingMessage{data: message})
@@ -159,6 +160,9 @@ func (o *outbox) takeDatagramMessages(link *connection, socket *datagramSocket, 
 	size := datagramOverhead + live.bytes + count*(maxLengthPrefixSize-queueEntrySize)
 	if link.hasStreamData || count == 0 || count > maxDatagramMessages || size > socket.maxSize {
 		return nil, false
+	}
+	if int64(now) >= o.silenceDeadline.Load() {
+		socket.endPath()
 	}
 	if isConfirmed, isProbeDue := socket.checkPath(now); !isConfirmed {
 		return nil, isProbeDue

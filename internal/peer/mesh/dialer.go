@@ -60,6 +60,8 @@ type timing struct {
 	addressInterval time.Duration
 	// The maintenance goroutine sleeps at least minSleep and at most maxSleep.
 	minSleep, maxSleep time.Duration
+	// maxDatagramSilence is the time without any datagram after which each path needs a new probe.
+	maxDatagramSilence time.Duration
 }
 
 func getDefaultTiming(validatorCount int) timing {
@@ -75,7 +77,8 @@ func getDefaultTiming(validatorCount int) timing {
 		probeInterval: max(count*300*time.Millisecond, 2*time.Second), urgentProbeInterval: max(count*10*time.Millisecond, 500*time.Millisecond),
 		probeRate: eventRate{time.Second / 2, 4 * time.Second}, unresponsiveAfter: 2 * time.Second, probeTimeout: 30 * time.Second,
 		rotationInterval: 10 * time.Second, slowRotationInterval: time.Minute, minSleep: 20 * time.Millisecond, maxSleep: time.Second,
-		addressInterval: max(count*20*time.Millisecond, 2*time.Second), leaseDuration: 30 * time.Second, waiterTimeout: 20*time.Second + count*250*time.Millisecond,
+		maxDatagramSilence: 3 * time.Second,
+		addressInterval:    max(count*20*time.Millisecond, 2*time.Second), leaseDuration: 30 * time.Second, waiterTimeout: 20*time.Second + count*250*time.Millisecond,
 	}
 }
 

@@ -76,6 +76,7 @@ func (f *fixture) startMesh(config Config, adjustments ...func(*timing)) *Mesh {
 	mesh, err := New(config)
 	testutil.RequireNoError(f.t, err)
 	mesh.timing.secondDialerDelay, mesh.timing.minBackoff, mesh.timing.maxBackoff = 50*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond
+	mesh.timing.maxDatagramSilence = time.Hour
 	for _, adjustTiming := range adjustments {
 		adjustTiming(&mesh.timing)
 	}

@@ -119,6 +119,9 @@ type outbox struct {
 	goroutines *sync.WaitGroup
 	signal     chan struct{}
 	getTime    func() time.Duration
+	// silenceDeadline is timing.maxDatagramSilence after the last datagram from any peer. Every round brings some, so
+	// this reveals a filter for all of them long before each path would time out.
+	silenceDeadline atomic.Int64
 
 	mutex     sync.Mutex
 	scheduled queue[*connection]
