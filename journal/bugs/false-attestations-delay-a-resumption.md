@@ -26,3 +26,6 @@ Peers now also report a stall once the backoff has delayed two rounds. In a scri
 With both changes, the slowest of 250 seeds with `false_attestations` at 25 validators takes 9 rounds instead of 11.
 
 **Tests.** `TestLateValidatorNamesTheHighestBlockThatLacksOnlyAFewSigners` and `TestHostileHolderDoesNotDelayTheResumptionOfARestartedValidator`.
+
+**It came back** in 18 of 150 schedules of one such scenario. Rounds in which the backoff was suspended did not count, and the restarted validator asked its peers once a second.
+Counting every round with an overdue certificate left 7, asking every 250 ms in a small network left 13, and both leave 3. In the one that we traced, the validator still waited for the 5 s. A stall takes the reports of all 16 other honest validators there.

@@ -77,3 +77,5 @@ The history checker's rules `pruned-but-stored` and `pruned-result` now excuse a
 | `TestSlowDownloadExtendsThePageTimeout` | The download takes five minutes as before, but reports no progress. |
 
 promisecheck's rule `P11-unsettled` is unchanged. A sender without the fee could sign a transfer that expires 20 minutes later, which can have no proof. The settlement now funds that sender from a further genesis account, so the transfer must become final.
+
+`TestQueriesFollowTheirTimers` checks its two stalls with 300 validators instead of 7, with the same counts, and has a new case for the shorter interval of 7.

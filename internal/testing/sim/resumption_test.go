@@ -205,3 +205,22 @@ func TestAttackScenariosThatResumedAfterElevenRoundsResumeInTime(t *testing.T) {
 		runChecked(t, scenario)
 	}
 }
+
+// Eight of 25 validators sign no certificate, so each one needs the validator that has restarted.
+func TestLongKnownIssueRestartBesideAHostileThirdResumesLate(t *testing.T) {
+	t.Parallel()
+	testutil.RequireLongTests(t)
+	testutil.ExpectFailure(t, "a restarted validator that every certificate needs resumes after over 10 rounds", func() error {
+		for seed := range uint64(60) {
+			scenario := GenerateAttackScenario(94008922, 25)
+			scenario.Seed, scenario.StopsAtResumption = seed, true
+			if violation := Run(scenario, Options{}).Violation; violation != nil {
+				if violation.Check != CheckResumption {
+					t.Fatal(violation)
+				}
+				return violation
+			}
+		}
+		return nil
+	})
+}
