@@ -20,11 +20,11 @@ const (
 	// A pool holds its share of the unexecuted payloads, up to maxPipelineDepth, and of waitingBlocks
 	// further blocks. If blocks are frequent, it holds what they have taken from it in minHoldTime.
 	maxPipelineDepth = 4
-	waitingBlocks    = 3
+	waitingBlocks    = 2
 	minHoldTime      = time.Second
 	// While the node streams, streamedBlocks more are in forwards and parts.
-	streamedBlocks = 2
-	// In an idle network a pool also holds headroomBlocks whole blocks. None is left at saturatedFill.
+	streamedBlocks = 3
+	// In an idle network a pool also holds one more share and headroomBlocks whole blocks. None is left at saturatedFill.
 	headroomBlocks = 4
 	saturatedFill  = 0.85
 	minCapacity    = 32
@@ -105,7 +105,7 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	if c.blockInterval > 0 {
 		heldCount = max(heldCount, int(time.Duration(removedCount)*minHoldTime/(historyBlocks*c.blockInterval)))
 	}
-	c.capacity = max(minCapacity, heldCount+headroomBlocks*headroom)
+	c.capacity = max(minCapacity, heldCount+int(float64(share)*free)+headroomBlocks*headroom)
 	c.forwardLimit = min(maxForwardLimit, blockCapacity, share+(share+3)/4+headroom)
 }
 
