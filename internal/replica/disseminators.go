@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -58,26 +57,28 @@ func (r *Replica) broadcastPlannedPart() {
 // getPartLimit returns the limit on the bytes of an own part. A limit that followed the recent blocks
 // more closely would fall with each small one.
 func (r *Replica) getPartLimit() int {
-	return r.payloads.parts.divideLimit(min(r.core.GetPayloadLimit(), r.config.Application.GetPayloadWindow()), min(disseminatorCount, r.validators.Len()))
+	blockLimit, round := min(r.core.GetPayloadLimit(), r.config.Application.GetPayloadWindow()), r.core.GetRound()
+	limit := blockLimit / min(disseminatorCount, r.validators.Len())
+	if !r.streaming.isActive {
+		return limit
+	}
+	// With few entry nodes, one disseminator gets all entries. A hostile one is in only some rounds.
+	return max(limit, min(r.payloads.parts.computeLargestShare(round, blockLimit), r.payloads.parts.computeLargestShare(round-1, blockLimit)))
 }
 
-// divideLimit returns the share of blockLimit that the largest part has had in every stored round of some size, or one in partCount
-// before the second. With few entry nodes, one disseminator gets all entries. A hostile one is in only some rounds.
-func (s *partStore) divideLimit(blockLimit, partCount int) int {
-	largestBytes, totalBytes := map[chain.Round]int64{}, map[chain.Round]int64{}
+// computeLargestShare returns the bytes of blockLimit that correspond to the largest part of round, or 0 if its parts are small.
+func (s *partStore) computeLargestShare(round chain.Round, blockLimit int) int {
+	const minTotalDivisor = 16
+	var largestBytes, totalBytes int64
 	for _, stored := range *s {
-		largestBytes[stored.round] = max(largestBytes[stored.round], int64(len(stored.encoded)))
-		totalBytes[stored.round] += int64(len(stored.encoded))
+		if size := int64(len(stored.encoded)); stored.round == round {
+			largestBytes, totalBytes = max(largestBytes, size), totalBytes+size
+		}
 	}
-	maps.DeleteFunc(totalBytes, func(_ chain.Round, total int64) bool { return 16*total <= int64(blockLimit) })
-	if len(totalBytes) < 2 {
-		return blockLimit / partCount
+	if minTotalDivisor*totalBytes <= int64(blockLimit) {
+		return 0
 	}
-	limit := blockLimit
-	for round, total := range totalBytes {
-		limit = min(limit, int(int64(blockLimit)*largestBytes[round]/total))
-	}
-	return max(limit, blockLimit/partCount)
+	return int(int64(blockLimit) * largestBytes / totalBytes)
 }
 
 // broadcastPart builds the own part for round from the forwards so far.

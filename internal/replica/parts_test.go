@@ -25,18 +25,17 @@ func TestPartStoreKeepsTheNearestRoundsWithinItsLimit(t *testing.T) {
 	}
 }
 
-func TestPartLimitFollowsTheSpreadOfTheLoad(t *testing.T) {
+func TestLargestShareFollowsTheSpreadOfTheLoad(t *testing.T) {
 	const blockLimit = 400 << 10
-	for senderCount, expected := range map[int]int{0: blockLimit / 4, 1: blockLimit, 4: blockLimit / 4} {
-		var store partStore
-		for index := range 4 * senderCount {
-			store.addPart(newPart(chain.ValidatorIndex(index/4), chain.Round(index%4), make([]byte, blockLimit/2)), 0)
+	var store partStore
+	for round, sizes := range [][]int{{}, {1 << 10}, {200 << 10}, {50 << 10, 50 << 10, 50 << 10, 50 << 10}} {
+		for sender, size := range sizes {
+			store.addPart(newPart(chain.ValidatorIndex(sender), chain.Round(round), make([]byte, size)), 0)
 		}
-		if senderCount != 1 {
-			store.addPart(&part{sender: 9, encoded: make([]byte, 2*blockLimit)}, 0)
-		}
-		if limit := store.divideLimit(blockLimit, 4); limit != expected {
-			t.Errorf("the limit with %d parts a round is %d bytes, expected %d", senderCount, limit, expected)
+	}
+	for round, expected := range []int{0, 0, blockLimit, blockLimit / 4} {
+		if share := store.computeLargestShare(chain.Round(round), blockLimit); share != expected {
+			t.Errorf("the share in round %d is %d bytes, expected %d", round, share, expected)
 		}
 	}
 }
