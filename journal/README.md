@@ -40,6 +40,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The cost of a validator on slow machines](decisions/slow-machine-cost.md)
 - [Datagrams for the messages of a round](decisions/datagrams.md)
 - [The national scenario on 287 machines](decisions/national-run.md)
+- [Why the national burst collapsed](decisions/national-collapse.md)
 - [When a node records evidence](decisions/deferred-evidence.md)
 - [Disk use passed the cap](decisions/disk-cap.md)
 - [Shard counts and relays](decisions/dissemination.md)

@@ -39,3 +39,18 @@ func TestLargestShareFollowsTheSpreadOfTheLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTwoUnevenRoundsOfStreamingRaiseThePartLimit(t *testing.T) {
+	r := newRelayFixture(t).Replica
+	evenLimit, round := r.getPartLimit(), r.core.GetRound()
+	addLonePart := func(round chain.Round) { r.payloads.parts.addPart(newPart(1, round, make([]byte, evenLimit)), 0) }
+	r.streaming.isActive = true
+	addLonePart(round)
+	oneRoundLimit := r.getPartLimit()
+	addLonePart(round - 1)
+	twoRoundLimit := r.getPartLimit()
+	if r.streaming.isActive = false; oneRoundLimit != evenLimit || twoRoundLimit <= evenLimit || r.getPartLimit() != evenLimit {
+		t.Errorf("the limit is %d bytes after one round, %d after two and %d without streaming, expected only the second above %d",
+			oneRoundLimit, twoRoundLimit, r.getPartLimit(), evenLimit)
+	}
+}

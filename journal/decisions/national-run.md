@@ -36,7 +36,7 @@ These machines were slower: the p50 at 10,000/s was 225 ms instead of 180.
 | the last 20 s | 15,000/s | 4.3 | 0.39 |
 
 Validators did stream, in about 870 of 2,061 blocks. But throughput fell while the backlog lasted, and 571,000 of 3.4 million transfers had no result after the drain.
-The checker found no fork and no lost final transfer. The cause is unknown, because we kept only the summary. The candidates are the receipts, the client's backlog once it is older than the transfers' expiry, and the machines.
+The checker found no fork and no lost final transfer. The summary did not show the cause. [A later entry](national-collapse.md) has it.
 
 ## Question for a second run
 
