@@ -29,6 +29,29 @@ The safety argument is unchanged: no unit of an era is signed before its checkpo
 
 The last pair of builds differs in other commits too. The rotation at the first leader was most of those 62 ms, which led to the fourth change. Its gain was not measured alone.
 
+## Staggered disk work
+
+The block times of real runs showed that the gap was not all: rounds 2 and 3 of an era took two to three times as long as others, and its first block often needed a second summit level.
+Every validator rotated its log (three syncs) before its first unit, and saved the checkpoint (four syncs) right after it. With 180 processes on 32 cores,
+transfers near an era change were 6% of all, and 59 and 80% of the slowest hundredth in two runs.
+
+| change | effect |
+| --- | --- |
+| Every validator supersedes its log, and compacts it in one of six later rounds | One sync without metadata precedes the first unit. The log grows by those rounds only, which answers the earlier objection that it would double. |
+| The checkpoint is saved in one of those six rounds too | A sixth of the validators do each step in a round, after their confirmation, so no quorum waits. |
+| The batch file shrinks only after eight short eras, and grows by a random step | Eras of 16 to 256 rounds had halved and regrown it, in the same round on every validator. A sync into a hole takes 2.2 to 3.3 ms, and one in place 1.1 to 1.7. |
+
+The three were measured together, alternately. The table has the mean time before the blocks of rounds 1, 2 and 3, and then p50 and p99, in ms:
+
+| run | before | after |
+| --- | --- | --- |
+| 30 processes on 4 busy cores, `min_round=40ms`, 12 restarts in 30 s, seed 1 | 151, 64, 48; 124, 356 | 152, 53, 47; 122, 287 |
+| seed 2 | 149, 55, 47; 115, 236 | 143, 47, 44; 100, 195 |
+| `fork-bomb` with 100 forks a round, 120 processes on 32 cores, 35 s, `avx2`, rounds of 30 ms | 105, 67, 37; 75, 186 | 105, 33, 29; 75, 163 and 108, 36, 33; 78, 180 |
+| the same while the host withheld a fifth to a third of the CPU time | 344, 172, 138; 420, 1,263 and 203, 169, 104; 226, 805 | 138, 67, 49; 150, 1,565 |
+
+In the undisturbed runs, the p99 of the transfers near an era change fell from 296 ms to 182 and 223, which is that of the transfers near a failed turn.
+
 ## Not built
 
 Two rounds without a block remain, because the last block needs its votes, its summit and its certificate before the next era has a unit.
@@ -39,7 +62,9 @@ Two rounds without a block remain, because the last block needs its votes, its s
 | Let a summit proof be the checkpoint | It saves the same round. But above 33% two instances of an era would bound Byzantine weight, and no longer equivocating weight. |
 | Grant a lease within an era | The new process cannot know the last unit of the old one. |
 | Longer eras | A restart ends them anyway, and a returning validator replays and fetches more units. |
-| Every validator supersedes its log | It doubles the log on every disk, for about 10 ms of one round. |
+| Blocks in the two closing rounds, which the next era takes over | They become final no earlier than that era's first block. If the old era finalized them, its last block would no longer be the certified one. |
+| Fewer early ends | With a restart every 4 s, halving their number takes a wait of 8 s, and a validator must vote again within 10. |
+| Closing rounds without `min_round` | It gains only where rounds wait for that limit, and the testbed's do not. |
 
 ## Wrong guess
 

@@ -49,6 +49,20 @@ So an era change cost what it did, and was the largest single delay until [the h
   The chain cannot tell a hostile request from a restart, so no rule serves unlimited restarts quickly and also makes a flood free.
 - A leader that yields is never scored. An attacker with `erratic_confirmations` therefore kept its standing, and failed round 1 of an era, which has no bundles. The last bundles of an era now count in the next.
 
+## An earlier hedge
+
+Below rounds of 60 ms, `min_timeout` holds the hedge at 90 ms. We tried 1.5 estimates without that floor. Mean p99 in ms of 8 simulated seeds of 8 s, with 13% attackers:
+
+| attackers, validators | hedge at 90 ms | at 1.5 estimates | demoted honest / hostile, before and after |
+| --- | ---: | ---: | --- |
+| `bad_leader,withhold_relay`, 120 | 375 | 332; 310 at 1.25 estimates | 0 / 60, 2 / 62 |
+| `splitting_leader`, 60 | 275 | 242 | 0 / 62, 0 / 62 |
+| `framing_leader,stuffing_leader`, 60 | 611 | 582 | 6 / 54, 4 / 51 |
+| `stealthy_leader,withhold_relay`, 60 | 293 | 319 | 1 / 0, 13 / 25 |
+
+It is not shipped. A leader that proposes just under the limit for complaints then competes with its backup, and honest leaders are demoted.
+That limit would have to fall too, and so depend on the jitter of fast networks. Rounds above 60 ms gain nothing.
+
 ## Oversized proposals
 
 On slow machines one stuffed proposal of 678 KB cost a round of 464 ms, and a tenth of the slowest transfers. Nobody confirms it, but its shards competed with the backup leader.

@@ -28,6 +28,7 @@ Commit `98fa569`, `--rate 1000 --duration 16s --windows 2`:
 | those three and `request_flood` | 1,705, 695 | 4 / 7 |
 
 `bloated_units` and `false_attestations` never propose, so their first halves show missed turns, not large bundles. No attacker both bloats its units and leads.
+Their second halves mean little: like `stubborn_voter`, they ended with their first era, because their replicas took the attack's units for another process's. They now persist.
 At 3,000 transfers a second, `request_flood`, `signature_flood` and `shard_flood` alone give at most 390, 570 and 530.
 
 The two new attacks on leaders share a mechanism: **their cost falls on a later round, whose honest leader gets the complaints.**
