@@ -159,14 +159,14 @@ const (
 	maxProbeCount = 4096
 )
 
-// requestCommitChain returns the first commit chain that target has from height on, and the height at which that must start.
-func requestCommitChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*bulrushv1.CommitChain, Height, error) {
+// requestCommitChain returns the first commit chain that target has from height on, within probeCount further requests, and the height at which that must start.
+func requestCommitChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool, probeCount int) (*bulrushv1.CommitChain, Height, error) {
 	// The proof is more than one step above the previous probe, so no probe passes it.
-	for probed := height; ; probed += api.MaxCommitChainLength {
+	for probed := height; ; probed, probeCount = probed+api.MaxCommitChainLength, probeCount-1 {
 		request := &bulrushv1.GetCommitChainRequest{Height: uint64(probed), ThresholdPercent: uint32(threshold), AcceptSummitProof: acceptsSummit}
 		response, err := callMethod(ctx, target, service.GetCommitChain, request)
 		// The method waits if no proof exists yet, so this code means that it is too distant.
-		if connect.CodeOf(err) == connect.CodeNotFound && probed-height < maxProbeCount*api.MaxCommitChainLength {
+		if connect.CodeOf(err) == connect.CodeNotFound && probeCount > 0 {
 			continue
 		} else if err != nil && probed != height {
 			err = describeLinkError(probed, err)
@@ -196,12 +196,11 @@ func fetchAncestors(ctx context.Context, target *node, first Height, successor *
 
 // fetchCommit returns the proved commit at height from one node, however distant its proof is.
 func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
-	var proved *provedCommit
-	if threshold > chain.NetworkThreshold {
-		proved = c.commits.findCommit((height/anchorInterval+1)*anchorInterval, threshold)
-	}
+	proved, probeCount := c.commits.findCommit((height/anchorInterval+1)*anchorInterval, threshold), 0
 	if proved == nil {
-		message, first, err := requestCommitChain(ctx, target, height, threshold, true)
+		probeCount = maxProbeCount
+	}
+	if message, first, err := requestCommitChain(ctx, target, height, threshold, true, probeCount); proved == nil || connect.CodeOf(err) != connect.CodeNotFound {
 		if err == nil {
 			proved, err = c.cacheCommitChain(ctx, target, message, threshold, threshold)
 		}
@@ -223,7 +222,7 @@ func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, t
 
 // fetchCommitChain returns a verified chain for a proof file, from height to a certificate or, with acceptsSummit, a summit proof.
 func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, error) {
-	message, first, err := requestCommitChain(ctx, target, height, threshold, acceptsSummit)
+	message, first, err := requestCommitChain(ctx, target, height, threshold, acceptsSummit, maxProbeCount)
 	if err != nil {
 		return nil, err
 	}

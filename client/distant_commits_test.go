@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
@@ -74,4 +75,21 @@ func TestBlocksOfALongOutageAreProvedByTheFirstLaterCertificate(t *testing.T) {
 	if _, err := deceived.LookupTransfer(t.Context(), id, threshold); !errors.Is(err, ErrInvalid) {
 		t.Errorf("the error with a forged commit is %v, expected %v", err, ErrInvalid)
 	}
+}
+
+// rangeBackend lacks the blocks above height 1.
+type rangeBackend struct{ *rpctest.Chain }
+
+func (rangeBackend) ReadBlockHeader(context.Context, Height, Percent) (*api.Block, error) {
+	return nil, &api.PrunedError{EarliestHeight: 2 * anchorInterval}
+}
+
+func TestNearCertificateIsPreferredToAnAnchor(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChain(t, 1)
+		client, _ := startClient(t, ledger, Config{}, rangeBackend{ledger})
+		client.commits.addCommits([]chain.Commit{{Height: anchorInterval}}, MaxThreshold)
+		_, err := client.proveCommit(t.Context(), 1, rpctest.Threshold, nil, nil)
+		expectNoError(t, err)
+	})
 }
