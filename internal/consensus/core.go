@@ -31,7 +31,7 @@ type Host interface {
 	HasPending() bool
 	// IsConnected reports whether a message to validator can be delivered now.
 	IsConnected(validator chain.ValidatorIndex) bool
-	// GetRoundTrip returns the round-trip time to the nearest twelfth of the validators, without queueing, or 0 if it is unknown.
+	// GetRoundTrip returns the median round-trip time to the validators, without queueing, or 0 if it is unknown.
 	GetRoundTrip() time.Duration
 	// GetWallTime returns the local clock, which may be wrong and may move back.
 	GetWallTime() chain.Timestamp

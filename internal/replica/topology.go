@@ -18,8 +18,6 @@ const (
 	distanceMeasurementInterval = 10 * time.Second
 	// distanceAnnouncementInterval is the time after which a peer gets the distances again.
 	distanceAnnouncementInterval = 2 * time.Minute
-	// A leader that lacks the last proposal requests it once one in nearPeerDivisor of the confirmations have arrived.
-	nearPeerDivisor = 12
 )
 
 // topologyState holds the distances from which a leader assigns receivers to relays.
@@ -27,8 +25,8 @@ type topologyState struct {
 	// topology has no entry for this node while its peers are all near.
 	topology            broadcast.Topology
 	nextMeasurementTime time.Duration
-	// nearRoundTrip is the round trip to the nearest of the peers with a measurement, one in nearPeerDivisor.
-	nearRoundTrip time.Duration
+	// medianRoundTrip covers the peers with a measurement.
+	medianRoundTrip time.Duration
 	// path is zero while the peers are all near.
 	path broadcast.Path
 	// nextAnnouncementTimes is indexed by validator.
@@ -58,17 +56,17 @@ func (r *Replica) measureDistances() {
 		}
 	}
 	if slices.Sort(roundTrips); len(roundTrips) != 0 {
-		r.distances.nearRoundTrip = roundTrips[len(roundTrips)/nearPeerDivisor]
+		r.distances.medianRoundTrip = roundTrips[len(roundTrips)/2]
 	}
 	r.distances.topology[r.self], r.distances.path = nil, broadcast.Path{}
 	if !distances.IsLocal() {
 		slices.Sort(windows)
 		r.distances.topology[r.self] = distances
-		r.distances.path = broadcast.Path{RoundTrip: roundTrips[len(roundTrips)/2], InitialWindowBytes: windows[len(windows)/2]}
+		r.distances.path = broadcast.Path{RoundTrip: r.distances.medianRoundTrip, InitialWindowBytes: windows[len(windows)/2]}
 	}
 }
 
-func (h host) GetRoundTrip() time.Duration { return h.distances.nearRoundTrip }
+func (h host) GetRoundTrip() time.Duration { return h.distances.medianRoundTrip }
 
 // announceDistances precedes a unit for collector, so that both travel in one packet.
 func (r *Replica) announceDistances(collector chain.ValidatorIndex) {

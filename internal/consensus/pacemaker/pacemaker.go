@@ -123,7 +123,7 @@ type RoundStart struct {
 	IsIdle bool
 	// AbsentCount is the number of inactive validators if this validator is a quorum alone, and else 0.
 	AbsentCount int
-	// RoundTrip is the round-trip time to a near validator, from which a leader would fetch a missing proposal.
+	// RoundTrip is the usual round-trip time to another validator.
 	RoundTrip time.Duration
 }
 
