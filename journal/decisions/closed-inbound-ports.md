@@ -31,5 +31,8 @@ The star of `TestHealOfAPartialPartitionEndsTheBackoff` no longer stalled at one
 **Limits.** The switch takes about 5 s from a cut, in which nodes can report `no_quorum`. With 70% of the pairs cut, a simulated entry took up to 19 s, since it moves to a random peer at each hop.
 Links that lose messages while their connections stay open do not cause the switch. A star whose center runs the second version is as slow as before.
 
+On a line, 2 of 64 simulated seeds exceed the 20 s of `TestEntriesBecomeFinalOverSparseLinks`. In both an era begins just after the submission. Backup leaders then propose beside the first
+for six or seven rounds, which add two to four blocks in 11 to 16 s. An entry moves one hop per executed block, so those at the ends of the line wait.
+
 **Failed attempts.** Limiting the estimator's samples on such validators left a star at 16 blocks in 70 s, because the timeout of its center still grew.
 A pause between polls of an eighth of the timeout fed back into the timeout, and rounds grew to 1 s.

@@ -45,16 +45,21 @@ Real processes ran in one network namespace per host, joined by a program that d
 | 60,000 | within the window | 280 | 14, 53 | 1,076 |
 | 1,500 | before | 929 | 319, 555 | 6,087, and transfers without a result |
 | 1,500 | within the window | 583 | 176, 303 | 2,464 |
+| 1,500 | the same, twice on a later build | 370; 497 | 75, 162; 147, 282 | 1,325; 4,305 |
+| 1,500 | that build with Reno instead of BBR | 336 | 34, 130 | 1,236 |
 
 An earlier pair with attackers at 3,000/s had the opposite result, 1,477 against 1,208 ms. Its cores were saturated, its builds differed in the client too, and the worse run was invalid.
 The [limit of a datagram's size](datagrams.md), which landed later, gives a part of the gain at the larger MTU by itself.
 
-At 1,500 the real rounds remain twice as long. With 55 possible relays, small shards leave one to three groups, and BBR paces even a first window. Sending a shard as ten datagrams is the next thing to try.
+With the hostile mix, 20 forks a round and 2,000/s for 60 s, that later build had a p50 of 853 ms and a p99 of 1,714 at the larger MTU, with a clean checker. It had the shorter hedge of the next section.
+
+At 1,500 the network has two states. With 55 possible relays, a block above about 100 KB has no code with small shards and several groups, so its round is slow and the next block is large too.
+BBR probably adds to that, since it paces even a first window. CUBIC was not measured. Sending a shard as ten datagrams is the next thing to try.
 
 ## The hedge
 
-The hedge waited a median round trip, for a leader that must fetch the last proposal. But that leader asks the first twelfth of the senders, which are near it.
-It now waits for the round trip to that twelfth, so nothing changes where all distances are equal.
+The hedge waits a median round trip, for a leader that must fetch the last proposal. But that leader asks the first twelfth of the senders, which are near it.
+The commit "Hedge a distant leader after the round trip to near validators" waits only for those, and "Hedge after the median round trip again" removes that.
 
 | 6 of 60 validators | p99 with the median | without a distant round trip | honest leaders demoted |
 | --- | ---: | ---: | --- |
@@ -63,7 +68,11 @@ It now waits for the round trip to that twelfth, so nothing changes where all di
 | `framing_leader` | 2,871 | 2,755 | 0 and 0 |
 | `deadline_leader` in `wide-area` | 975 | 1,138 | 0 and 0 |
 
-The last row is the price: a leader that proposes just before the timeout now meets its backup's proposal, as it does in a near network. It is demoted as before.
+We took it for safe, because all those attackers were spread like the honest validators. Then we put 2 of 15 in the middle, at half the honest round trip, with `excluding_leader`.
+They are the nearest twelfth and do not respond. Six seeds of 20 s demoted 28 honest and 3 hostile leaders, against 9 and 12 with the median. **The median stays.**
+
+Those 9 were not traced. The repair probably makes the successor late, which earns it strikes even if it complains of its predecessor.
+A backup that gets the units from the start was not built: it would take the same turns.
 
 ## What was not kept
 
