@@ -114,6 +114,9 @@ In the last 14 s it fell behind while its reads and its CPU use both dropped. Ot
 Four validators with a core, 1.85 GB and 50 million accounts each, on one shared disk, had a p50 of 102 ms and a p99 of 478 ms, against 90 and 173 ms with 1 million accounts. The p99 of a second was 115 to 195 ms in and
 between the flushes of the first 78 s, with one exception. The rest of the tail is one period of 15 s in which the validators used less CPU time than usual. A validator read 0.7 pages per transfer, which took a quarter of its core.
 
+The index got a third estimate after a run of `national`. There the memory held the state, but a large index is read on demand, and its misses turned on the requests for addresses:
+`madvise` took 6% of a validator's CPU time in the burst.
+
 What did not help, or was not built:
 
 - Batches. A cold page costs 7 µs to request with `madvise`, with `process_madvise` and with `io_submit` alike, and about 25 µs with its reclaim and its mapping.

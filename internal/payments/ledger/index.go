@@ -105,7 +105,7 @@ func (y *layout) hasAddress(index AccountIndex, address *chain.PublicKey) (bool,
 // findAddresses is findAddress for at most prefetchBatchSize addresses, with overlapping misses.
 func (y *layout) findAddresses(indexes []AccountIndex, addresses []*chain.PublicKey) (err error) {
 	var prefetcher statefile.Prefetcher
-	prefetcher.Start(&y.missTrackers.addresses)
+	prefetcher.Start(&y.missTrackers.index)
 	keys := make([]uint32, 0, prefetchBatchSize)
 	for _, address := range addresses {
 		keys = append(keys, y.hasher.hashAddress(address))

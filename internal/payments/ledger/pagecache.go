@@ -19,8 +19,8 @@ const (
 	cacheStepSize = 2 << 20
 )
 
-// missTrackers has separate estimates, so that cached records cost no requests while addresses miss. The index counts as addresses.
-type missTrackers struct{ addresses, records statefile.MissTracker }
+// missTrackers has separate estimates, so that one kind of file costs no requests while it is cached and another is not.
+type missTrackers struct{ addresses, records, index statefile.MissTracker }
 
 // listPreferredFiles returns the files of y that should stay in the page cache.
 func (s *store) listPreferredFiles(y *layout) []*dataFile {

@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
@@ -40,5 +42,26 @@ func TestRefreshCoversThePreferredFilesEvenly(t *testing.T) {
 			t.Errorf("%d accounts: refreshed %d bytes of records, %d of addresses and %d of the index, expected %d, %d and 0",
 				accountCount, records.keptBytes, addresses.keptBytes, index.keptBytes, len(y.shards)*baseSize, expectedAddressBytes)
 		}
+	}
+}
+
+type uncachedMapping struct{ storage.Mapping }
+
+func (uncachedMapping) IsCached(int) bool { return false }
+
+func TestMissesOfTheIndexCauseNoRequestsForOtherFiles(t *testing.T) {
+	const accountCount = 1000
+	l := openLargeLedger(t, accountCount, snapshotInterval)
+	for _, f := range l.table.layout.indexRuns {
+		f.run = statefile.NewRun(l.store.getRunFormat(f), f.getName(), uncachedMapping{f.mapping}, f.count)
+	}
+	var transfers []*transfer.Transfer
+	for number := range accountCount {
+		transfers = append(transfers, &transfer.Transfer{Sender: getNumberedAddress(number)})
+	}
+	l.FindAccounts(transfers)
+	if trackers := &l.store.missTrackers; !trackers.index.HasMisses() || trackers.addresses.HasMisses() || trackers.records.HasMisses() {
+		t.Errorf("the index, addresses and records have misses: %t, %t and %t, expected only the index",
+			trackers.index.HasMisses(), trackers.addresses.HasMisses(), trackers.records.HasMisses())
 	}
 }
