@@ -38,7 +38,7 @@ Blocks had 55% of the payload window, although clients had a backlog. A trace of
 2. So pools, which hold about six blocks, had nothing left to forward in the following rounds.
 3. The limit on a part followed the median block, and fell with those rounds. More was cut off, and held.
 
-The prototype had met none of this: its pools had no limits by time, and its machines never built a backlog.
+The prototype had the same rules. Its machines were faster, and probably never built the backlog that starts this.
 
 | now | before |
 | --- | --- |
@@ -62,6 +62,16 @@ The load steps up fivefold, and an era has 40 rounds. Means of five seeds, in ms
 | after, but speculation starts at once, not a quarter of a round later | 1,030, 1,150 | 2,280, 2,200 |
 
 At 50,000/s the p99 fell from 2.0 to 1.4 s. The simulator's pool has no limits, so it understates the old loss. The changes were not measured one by one: the first three only work together.
+
+On real processes, with 20 validators on a core each of one machine, the AVX2 verifier and a sixfold step of the load for 14 s, one run each:
+
+| offered | round trip between two sites | before: p50, p99, ms | after |
+| --- | --- | --- | --- |
+| 65,000/s | 40 ms | 640, 2,360 | 305, 700 |
+| 65,000/s, with a bad leader and a narrow link | 60 ms | 510, 2,010 | 450, 1,150 |
+| 110,000/s | none | 2,250, 6,820, at 84,000/s | 1,220, 2,500, at 99,000/s |
+
+The host took up to 6% of the CPU time from the runs before, and 1% from those after.
 
 We had guessed that long jobs on the loop delay the relays, and that the pause before speculation idles a quarter of a core. The last two rows say no.
 Skipping the large proposals while the pipeline fills gained 0.35 s at 58,000/s and lost 0.15 s at 45,000/s, with up to twice the timeouts and demotions, so they stay.
@@ -93,5 +103,5 @@ With 24 real validators and clients that retry, blocks stayed full with two wait
 ## Links that are narrower than the chain
 
 65,000 transfers/s are 42 Mbit/s before the code's redundancy. No protocol lets a validator on 20 Mbit/s check them, and slowing the chain to its pace would give any five validators a brake.
-So it falls behind, reports `catching_up`, refuses transfers, pauses the live broadcasts, and returns by catch-up. In the real run it refused transfers 8 s into the burst, and was voting 45 s after its link was restored.
-Until 10 s later it still subscribed, and what 300 peers had queued by then filled its link for another 40 s. Pausing sooner is not built.
+So it falls behind, reports `catching_up`, refuses transfers, pauses the live broadcasts, and returns by catch-up. In the real run, the one that we sampled refused transfers from 11 s into the burst, and voted 44 s after its link was restored.
+It paused the broadcasts only after 20 s, and what 300 peers had queued by then filled its link for another 40 s. Pausing sooner is not built.
