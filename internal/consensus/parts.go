@@ -41,6 +41,13 @@ func (c *Core) IsPunctual(validator chain.ValidatorIndex) bool {
 	return c.base != nil && c.isOnTime(validator, c.base)
 }
 
+// IsFollowing reports whether validator has a unit of the last followingRounds rounds, or had one at the end of the last era.
+func (c *Core) IsFollowing(validator chain.ValidatorIndex) bool {
+	const followingRounds = 8
+	return c.isActive(validator, max(c.round, followingRounds)-followingRounds+activeRounds) ||
+		(c.round <= followingRounds && c.isTimely(validator, nil))
+}
+
 // RankPartHolder ranks peer for the request of a part, which punctual validators usually hold.
 func (c *Core) RankPartHolder(peer chain.ValidatorIndex) requester.Rank {
 	return c.rankPeer(peer, c.IsPunctual(peer))

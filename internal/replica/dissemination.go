@@ -55,12 +55,18 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	r.broadcastMessage(r.buildBroadcastKey(r.self, proposal), encoded, failureRate, nextLeader, hasNextLeader, r.core.IsRelayCandidate)
 }
 
+// isReceiver omits a lagging validator from the broadcast of a part. Its link may be narrower than the chain,
+// and would queue parts for minutes. It fetches those that it needs.
+func (r *Replica) isReceiver(peer chain.ValidatorIndex, key broadcast.Key) bool {
+	return r.isSubscribed(peer) && (!key.IsPart || r.core.IsFollowing(peer))
+}
+
 // broadcastMessage sends encoded to every validator: directly if that is cheap, else through relays, which may miss failureRate of them.
 func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, failureRate float64,
 	nextLeader chain.ValidatorIndex, hasNextLeader bool, isRelayCandidate func(chain.ValidatorIndex) bool) {
 	var peers, relays []chain.ValidatorIndex
 	for index := range r.validators.Len() {
-		if peer := chain.ValidatorIndex(index); peer != r.self && r.isSubscribed(peer) {
+		if peer := chain.ValidatorIndex(index); peer != r.self && r.isReceiver(peer, key) {
 			peers = append(peers, peer)
 			if isRelayCandidate(peer) && (peer != nextLeader || !hasNextLeader) {
 				relays = append(relays, peer)
@@ -159,7 +165,7 @@ func (r *Replica) relayShard(shard *broadcast.Shard, encoded []byte) {
 	receivers := make([]chain.ValidatorIndex, 0, count/shard.GroupCount+1)
 	for offset := 1; offset < count; offset++ {
 		peer := chain.ValidatorIndex((int(r.self) + offset) % count)
-		if shard.GetRelay(shard.Index, peer) == r.self && peer != leader && !shard.IsServedByLeader(peer) && r.isSubscribed(peer) {
+		if shard.GetRelay(shard.Index, peer) == r.self && peer != leader && !shard.IsServedByLeader(peer) && r.isReceiver(peer, shard.Key) {
 			receivers = append(receivers, peer)
 		}
 	}

@@ -103,5 +103,19 @@ With 24 real validators and clients that retry, blocks stayed full with two wait
 ## Links that are narrower than the chain
 
 65,000 transfers/s are 42 Mbit/s before the code's redundancy. No protocol lets a validator on 20 Mbit/s check them, and slowing the chain to its pace would give any five validators a brake.
-So it falls behind, reports `catching_up`, refuses transfers, pauses the live broadcasts, and returns by catch-up. In the real run, the one that we sampled refused transfers from 11 s into the burst, and voted 44 s after its link was restored.
-It paused the broadcasts only after 20 s, and what 300 peers had queued by then filled its link for another 40 s. Pausing sooner is not built.
+So it falls behind, refuses transfers, follows the certified blocks, and votes again once its link has twice the live rate.
+
+It learned of its lag only through its own queue, though, and paused the broadcasts after 20 to 80 s. By then 280 peers had queued over a minute of parts for it, and four of five never returned in the run below.
+Parts now go only to validators with a unit of the last eight rounds, and the others fetch what they need. After a simulated burst of 12 s, the link's queue was 0.5 s instead of 13.8 s.
+The price: after a short burst the old validator worked off its queue and voted again after 21 s, where the new one served from certified blocks after 31 s and stayed there, since its lossy link failed the probe.
+
+## Result
+
+One run of 90 s on 286 machines of the same kind, with about 15% less CPU time per transfer from other changes, and without the last section's:
+
+| | ordered in the burst | p50, p99 | without a result | machines busy | parts fetched |
+| --- | ---: | --- | ---: | ---: | ---: |
+| before | 26,400/s | 18.7 s, infinite | 724,000 | 51% | 10% |
+| after | 49,300/s | 5.7 s, 11.3 s | 0 | 62% | 1% |
+
+The target of 2 s needs 65,000/s. A quarter of these machines idled under 22%, and a twentieth under 6%, so that takes faster machines or a cheaper transfer. Four era changes also fell into the burst and its backlog.

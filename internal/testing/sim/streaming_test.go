@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
 func TestStreamingKeepsPromisesUnderFaultsAndAttacks(t *testing.T) {
@@ -100,5 +101,31 @@ func TestBacklogDoesNotStarveTheParts(t *testing.T) {
 	}
 	if p99 := result.SummarizeWindow(0, duration).P99; p99 > maxP99 || result.JoinedPartCount < 500 {
 		t.Errorf("the p99 is %s with %d joined parts, expected at most %s with at least 500", p99, result.JoinedPartCount, maxP99)
+	}
+}
+
+func TestBurstDoesNotQueuePartsOnANarrowLink(t *testing.T) {
+	t.Parallel()
+	const burstDuration, upgradeTime, duration, maxQueueTime = 5 * time.Second, 12 * time.Second, 40 * time.Second, 2 * time.Second
+	scenario := NewLatencyScenario("national", 1, 6, duration)
+	scenario.Burst, scenario.Timing.MinRound = Burst{Start: measurementStart, Duration: burstDuration, Factor: 60}, 70*time.Millisecond
+	scenario.Nodes[0].SlowLink = &SlowLink{Delay: 100 * time.Millisecond, MbitPerSecond: 20}
+	// A validator with a fault is no entry node.
+	scenario.Faults = []Fault{{Kind: FaultDelay, Nodes: []int{0}, Duration: time.Millisecond, Period: time.Millisecond}}
+	var queueTime time.Duration
+	var lag chain.Height
+	scenario.script = func(r *run) {
+		r.runAt(measurementStart+burstDuration, func() {
+			queueTime, lag = r.nodes[0].slowDownlinkFreeAt-r.now, r.nodes[1].store.GetLastCommit().Height-r.nodes[0].store.GetLastCommit().Height
+		})
+		r.runAt(upgradeTime, func() { r.nodes[0].spec.SlowLink = nil })
+	}
+	result := MeasureLatency(scenario, 1000, duration, Options{})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	if state := result.Nodes[0].Status.State; lag < 20 || queueTime > maxQueueTime || state != replica.StateVoting {
+		t.Errorf("after the burst the validator lacks %d blocks and its link has a queue of %s, and it ends as %s, expected at least 20, at most %s and voting",
+			lag, queueTime, state, maxQueueTime)
 	}
 }
