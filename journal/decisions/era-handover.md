@@ -52,6 +52,10 @@ The three were measured together, alternately. The table has the mean time befor
 
 In the undisturbed runs, the p99 of the transfers near an era change fell from 296 ms to 182 and 223, which is that of the transfers near a failed turn.
 
+On the testbed the change was not measured alone. With the other changes of that build, 70 s of `fork-bomb` on one slow set went from a p50 of 371 and a p99 of 932 ms to 279 and 838; a second set gave 223 and 594.
+That run had 23 era changes in about 920 rounds, so an eighth of the transfers met the gap. Even its quietest seconds had a p99 of 1.3 to 1.6 times their median.
+Validators fetched units about once in 250 rounds in an earlier run, so missed proposals are not the cause of that spread. We did not find what is.
+
 ## Not built
 
 Two rounds without a block remain, because the last block needs its votes, its summit and its certificate before the next era has a unit.

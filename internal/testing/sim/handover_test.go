@@ -1,11 +1,16 @@
 package sim
 
 import (
+	"bytes"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // recordProposals returns the time and the unit of the first proposal of each era and round that is sent.
@@ -70,5 +75,41 @@ func TestBackupReplacesASilentFirstLeaderOfAnEraWithinTheTimeout(t *testing.T) {
 	measureChecked(t, scenario, 2*time.Second)
 	if delay := backupAt - proposals[[2]uint64{3, 1}].time; backupAt == 0 || delay >= scenario.Timing.MinTimeout {
 		t.Errorf("the backup proposed at %s, %s after the first leader, expected under %s", backupAt, delay, scenario.Timing.MinTimeout)
+	}
+}
+
+// A quorum would wait for slow disk work that all validators do in one round.
+func TestValidatorsSaveTheCheckpointAndRotateTheLogInDifferentRounds(t *testing.T) {
+	t.Parallel()
+	const era = 3
+	scenario := NewLatencyScenario("steady", 1, 12, time.Second)
+	scenario.Parameters.EraRounds = 20
+	earlierHeadFiles, saveRounds, rotationRounds := map[*node][]byte{}, map[*node]chain.Round{}, map[*node]chain.Round{}
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, _ *node, _ []byte) bool {
+			headFile, err := storage.ReadFile(sender.disk, logDirectory+"/log")
+			testutil.RequireNoError(t, err)
+			// The file starts with its magic, version and salt.
+			header, core := headFile[:14], sender.replica.GetCore()
+			switch current := core.GetDAG().Start.Era; {
+			case current < era:
+				earlierHeadFiles[sender] = header
+			case current == era:
+				if saveRounds[sender] == 0 && sender.store.GetLatestCheckpoint().Block.Era == era-1 {
+					saveRounds[sender] = core.GetRound()
+				}
+				if rotationRounds[sender] == 0 && !bytes.Equal(header, earlierHeadFiles[sender]) {
+					rotationRounds[sender] = core.GetRound()
+				}
+			}
+			return false
+		}
+	}
+	measureChecked(t, scenario, time.Second)
+	for name, rounds := range map[string]map[*node]chain.Round{"checkpoint": saveRounds, "rotation": rotationRounds} {
+		sorted := slices.Sorted(maps.Values(rounds))
+		if len(sorted) != len(scenario.Nodes) || sorted[0] < 2 || len(slices.Compact(slices.Clone(sorted))) < 5 {
+			t.Errorf("the %s is complete in the rounds %v, expected one for each validator, from 2 on, and at least 5 different ones", name, sorted)
+		}
 	}
 }
