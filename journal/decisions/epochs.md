@@ -48,7 +48,7 @@ without a gap of more than 0.5 s.
   The first version penalized an honest leader, because a starting node decoded bundles of any era to check their cost.
 - With that change, `membership` on 305 validators had a longest gap of 1,189 ms in one run of 180 s, against 712 and 818 ms for `fork-bomb` on other machines of that kind.
   The seconds in which validators left or joined had a p99 of 0.55 to 0.62 s. Those of a reinstatement of 40 or a rotation of 10 keys had 0.9 to 1.7 s, with rounds of about 200 ms for up to 4 s.
-  After a reinstatement each validator made about 50 handshakes and served 2 MB to the new keys. The cause after a rotation was not found.
+  After a reinstatement each validator made about 50 handshakes and served 2 MB to the new keys. After a rotation, the ten validators opened their stores again for 2 to 5 s, on ten machines whose other 40 validators probably set the round.
 - A joiner on real processes votes about 0.9 s after its activation.
 
 ## Limits
