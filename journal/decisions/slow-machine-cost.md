@@ -92,7 +92,19 @@ Shares are those of the testbed's profiles. None was timed alone.
 With 81 validators at 2.4 rounds a second, whose pairs are as quiet as those of 300, real processes exchanged 578 datagrams a second instead of 806.
 
 **The third was missed.** On loopback, with IFMA, 16 validators and blocks of 2,700, a validator took 36.6, 35.6 and 39.0 ms per second instead of 37.8, 35.7 and 40.4.
-That network has no datagrams and no entry nodes, so it shows only the signatures. We estimate 10 to 12% for a slow machine of the testbed.
+That network has no datagrams and no entry nodes, so it shows only the signatures.
+
+On slow machines of the testbed, one shortened run each, and the same machines within a row. The later build also has other changes, among them a cheaper era change.
+
+| scenario | before | after |
+| --- | --- | --- |
+| `burst`: ordered per second, and the median machine's busy share | 11,200, 78% | 11,900, 75% |
+| `fork-bomb`: blocks per second; p50 and p99, ms | 8.5; 371, 932 | 11.4; 279, 838 |
+| `rate-steps` with AVX2: most ordered per second | 10,400, on other machines | 12,600 |
+
+We had expected 10 to 12% in the burst, and got 6 to 10%. Its p99 stayed at 9 s. A fifth of the machines had under 7% of idle time. Their user time was 46 to 67%, against a median of 47%,
+but the kernel took 20 to 30% and the host up to 26%. So the machines that set the round lose most to packets and disk writes, and the next things to try are a smaller code
+and one write of each payload instead of two. A sixth of the rounds in that burst also had no block.
 
 ## Not built
 
@@ -100,5 +112,6 @@ That network has no datagrams and no entry nodes, so it shows only the signature
 | --- | --- |
 | The leader sends the sum of four R points' x coordinates, from which about 23 multiplications per point recover them without a square root | 3% of a slow machine with IFMA and 10% with AVX2, less 1.5 to 2% for 8 more bytes per transfer, and a longer step at the leader |
 | Affine bucket additions with a shared inversion | 3% of a machine, for new kernels with exceptional cases |
+| A code for the observed share of withholding relays, now that shards are datagrams | 19% fewer bytes at 5% instead of 13.5%. Over TCP it [gained nothing](datagrams.md). |
 | Pooled buffers for shards | 1.3% of a validator, and an owner for every message |
 | `O_DIRECT` for the log | On ext4 on a loop device, five processes on a core took 0.11 to 0.15 ms of CPU time per sync instead of 0.13 to 0.19, and waited as long. |
