@@ -56,6 +56,12 @@ With the hostile mix, 20 forks a round and 2,000/s for 60 s, that later build ha
 At 1,500 the network has two states. With 55 possible relays, a block above about 100 KB has no code with small shards and several groups, so its round is slow and the next block is large too.
 BBR probably adds to that, since it paces even a first window. CUBIC was not measured. Sending a shard as ten datagrams is the next thing to try.
 
+## A run on 62 machines
+
+It had emulated sites again, slow machines, and half the duration, so that an era ended every 20 rounds. The p50 was 2.17 s and the p99 7.6 s, and rounds took 330 to 470 ms.
+For the first 25 s the p50 was 4 to 7 s. The payload window was at its floor of 160 KiB, about 3,600 transfers a second, because its base interval was a quartile of 16 samples that began as zeros.
+The quartile now covers only the samples so far, from four on. Later seconds without a fault had a p50 of 1.2 to 1.3 s.
+
 ## The hedge
 
 The hedge waits a median round trip, for a leader that must fetch the last proposal. But that leader asks the first twelfth of the senders, which are near it.

@@ -20,9 +20,11 @@ const (
 	// A full block should take targetBlockInterval, or baseIntervalFactor times as long as a small one if that is more.
 	targetBlockInterval = time.Second / 3
 	baseIntervalFactor  = 3
-	// The rate is the median of rateSampleCount blocks, and the base interval the lower quartile of baseSampleCount.
+	// The rate is the median of rateSampleCount blocks, and the base interval the lower quartile of up to baseSampleCount.
 	rateSampleCount = 5
 	baseSampleCount = 16
+	// minBaseSampleCount keeps one long interval from setting that quartile.
+	minBaseSampleCount = 4
 )
 
 // payloadWindow limits the size of a payload (journal/decisions/overload-control.md). It is the least of:
@@ -42,6 +44,8 @@ type payloadWindow struct {
 	payloadSizes  [historyBlocks]int
 	rates         [rateSampleCount]float64
 	baseIntervals [baseSampleCount]time.Duration
+	// baseCount is the number of samples at the end of baseIntervals.
+	baseCount int
 	// timelyBytes is the first limit.
 	timelyBytes int
 }
@@ -86,11 +90,13 @@ func (w *payloadWindow) recordBlock(payloadSize int, interval time.Duration) {
 	if parentSize > 0 && parentSize <= initialWindowBytes {
 		// The payload's part of the interval is unknown. It counts as up to half.
 		pushHistory(w.baseIntervals[:], interval-interval*time.Duration(parentSize)/(2*initialWindowBytes))
+		w.baseCount = min(w.baseCount+1, baseSampleCount)
 	}
 	rates, baseIntervals := w.rates, w.baseIntervals
 	slices.Sort(rates[:])
 	slices.Sort(baseIntervals[:])
-	target := max(targetBlockInterval, baseIntervalFactor*baseIntervals[baseSampleCount/4])
+	sampleCount := max(w.baseCount, minBaseSampleCount)
+	target := max(targetBlockInterval, baseIntervalFactor*baseIntervals[baseSampleCount-sampleCount+sampleCount/4])
 	w.timelyBytes = int(min(rates[rateSampleCount/2]*target.Seconds(), float64(w.maxBytes)))
 
 	grown := max(min(2*w.congestionBytes, w.thresholdBytes), w.congestionBytes+w.congestionBytes/windowGrowthDivisor)

@@ -114,3 +114,14 @@ func TestWindowFollowsTheTimePerByte(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowOfADistantNetworkHasHeadroomSoonAfterTheStart(t *testing.T) {
+	const payloadSize = 120 << 10
+	window := newPayloadWindow(64 << 20)
+	for range 8 {
+		window.recordBlock(payloadSize, 500*time.Millisecond)
+	}
+	if size := window.getSize(); size < payloadSize*7/4 {
+		t.Errorf("the window is %d bytes after 8 blocks of %d, expected at least 1.75 times that", size, payloadSize)
+	}
+}
