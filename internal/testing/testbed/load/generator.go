@@ -154,7 +154,7 @@ func (g *generator) handleResponse(index int, response *client.Result) {
 		g.addReason(string(response.Status)+"_"+string(response.Reason), 1)
 		return
 	}
-	result.Outcome, result.Threshold, result.Height, result.Position = transfer.Outcome(response.Outcome), response.Threshold, uint32(response.Height), response.Index
+	result.Outcome, result.Threshold, result.Height, result.Position = response.Outcome, response.Threshold, uint32(response.Height), response.Index
 }
 
 func (g *generator) addReason(reason string, count int) {

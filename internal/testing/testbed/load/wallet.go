@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/client"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 )
 
@@ -32,7 +31,7 @@ func sendWalletPayments(ctx context.Context, run *record.Run, recorder *record.R
 		}
 		recorder.Update(func(host *record.Host) {
 			host.WalletPayments = append(host.WalletPayments, record.Submission{
-				ExpiresAt: uint32(result.Transfer.ExpiresAt), Result: classifyResponse(&result), Outcome: transfer.Outcome(result.Outcome),
+				ExpiresAt: uint32(result.Transfer.ExpiresAt), Result: classifyResponse(&result), Outcome: result.Outcome,
 				Threshold: result.Threshold, Height: uint32(result.Height), Position: result.Index,
 			})
 		})

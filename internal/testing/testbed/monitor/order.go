@@ -83,12 +83,12 @@ func (r *orderReader) compactBlock(block *client.Block, verifier chain.Verifier)
 			r.addProblem(fmt.Sprintf("entry %d at height %d has id %s, expected %s", position, block.Commit.Height, entry.ID, id))
 		}
 		checks[position] = []chain.SignatureCheck{signed.GetSignatureCheck(id)}
-		compact.Entries[position] = record.Entry{Outcome: transfer.Outcome(entry.Outcome), Foreign: signed}
+		compact.Entries[position] = record.Entry{Outcome: entry.Outcome, Foreign: signed}
 		if index, isInRange := r.Workload.GuessIndex(signed.PaymentID); isInRange && signed.ExpiresAt <= math.MaxUint32 {
 			expected := r.Book.BuildTransfer(r.Workload.GetSubmission(index), uint32(signed.ExpiresAt))
 			expected.Signature = signed.Signature
 			if expected == *signed {
-				compact.Entries[position] = record.Entry{Index: uint32(index), ExpiresAt: uint32(signed.ExpiresAt), Outcome: transfer.Outcome(entry.Outcome)}
+				compact.Entries[position] = record.Entry{Index: uint32(index), ExpiresAt: uint32(signed.ExpiresAt), Outcome: entry.Outcome}
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
