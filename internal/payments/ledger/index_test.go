@@ -29,7 +29,7 @@ func TestIndexRejectsEveryPairOfEqualAddresses(t *testing.T) {
 	// The index already has this account.
 	l := openNewLedger(t)
 	l.store.limits.mergeRatio = 2 * genesisCount
-	requireDuplicateError(t, l.store.extendIndex(l.table.layout, genesisCount-1, nil), genesisCount-1, genesisCount-1)
+	requireDuplicateError(t, l.store.extendIndex(new(*l.table.layout), genesisCount-1, nil), genesisCount-1, genesisCount-1)
 }
 
 func TestCollisionsOfDistinctAddressesReadNoAddress(t *testing.T) {

@@ -155,7 +155,7 @@ func openLedger(config Config, limits limits) (*Ledger, error) {
 		return nil, fmt.Errorf("open ledger %s: %w", config.Directory, err)
 	}
 	l.flushContext, l.cancelFlushes = context.WithCancel(context.Background())
-	go l.store.preloadFiles(l.table.layout)
+	go l.store.preloadFiles(l.store.listPreferredFiles(l.table.layout))
 	return l, nil
 }
 

@@ -32,9 +32,9 @@ func (s *store) listPreferredFiles(y *layout) []*dataFile {
 	return files
 }
 
-// preloadFiles reads the preferred files of y in order, which is far cheaper than a page fault per account.
-func (s *store) preloadFiles(y *layout) {
-	for _, f := range s.listPreferredFiles(y) {
+// preloadFiles reads files in order, which is far cheaper than a page fault per account.
+func (s *store) preloadFiles(files []*dataFile) {
+	for _, f := range files {
 		for offset := 0; offset < f.size; offset += cacheStepSize {
 			err := s.readCatalog(func() error {
 				if isAddressTable := f.prefix == ""; isAddressTable || s.mappedFiles[f.getName()] != nil {
