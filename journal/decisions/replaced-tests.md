@@ -79,3 +79,7 @@ The history checker's rules `pruned-but-stored` and `pruned-result` now excuse a
 promisecheck's rule `P11-unsettled` is unchanged. A sender without the fee could sign a transfer that expires 20 minutes later, which can have no proof. The settlement now funds that sender from a further genesis account, so the transfer must become final.
 
 `TestQueriesFollowTheirTimers` checks its two stalls with 300 validators instead of 7, with the same counts, and has a new case for the shorter interval of 7.
+
+## Acknowledgments of datagrams
+
+`TestDatagramPathNeedsRecentAcknowledgments` follows [the new rule](slow-machine-cost.md#packets): the path ends 27 s after the first lost message instead of 25 s after the last acknowledgment. It also requires the end of an idle path.
