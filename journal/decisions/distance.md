@@ -128,3 +128,19 @@ and a message then took TCP, a probe and two acknowledgments. [Paths now last 55
 | slow | 200 ms | 0.8 s | 2.3 s | 270 MiB |
 
 The p99 is 11.5 rounds, as in the old run. Its 17 crashing validators end an era about every 4 s, so era changes and the failed turns beside them set the tail.
+
+### The first run
+
+The prediction was not tested: the network collapsed, and 530 of 210,000 transfers became final. A quorum had connected only 6 s before the attack, after 35 s of handshakes.
+Rounds then took seconds, and the hosts were 88% busy. Memory peaked at 159 MiB.
+
+We had measured only healthy rounds, and so missed a quadratic cost. While certificates pause and evidence arrives, a node [searches downsets](../bugs/missed-summits.md), and that search compared every pair of units.
+It took 32% of one of two profiled hosts. It now reads each panorama once per pass, stops below a quorum, and looks for a sender's first unit from the oldest on.
+
+| `BenchmarkDownsetSearch`, 667 of 1,000 validators, ms | before | after |
+| --- | ---: | ---: |
+| shared panoramas | 46 | 2.0 |
+| 133 validators with their own | 61 | 7.6 |
+| all with their own | 93 | 46.4 |
+
+Whether that ends the collapse is not known. The other host spent its time on packets.

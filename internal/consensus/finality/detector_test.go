@@ -227,3 +227,23 @@ func (b *dagBuilder) addOrphanedRound(round chain.Round) {
 		b.addUnit(chain.ValidatorIndex(index), round, chain.PhaseConfirmation, panorama, panorama.Majority)
 	}
 }
+
+// BenchmarkDownsetSearch searches a bare quorum's DAG for a block that lacks the last level, which is the costliest case.
+func BenchmarkDownsetSearch(b *testing.B) {
+	for _, distinctCount := range []int{0, 133, 667} {
+		b.Run(fmt.Sprint("distinct=", distinctCount), func(b *testing.B) {
+			builder := newEqualWeightBuilder(b, 1000)
+			for round := range chain.Round(10) {
+				builder.addPipelinedRound(round, 667, distinctCount)
+			}
+			units := builder.graph.GetUnits()
+			top, detector := units[len(units)-1], NewDetector(builder.graph)
+			block := top.Vote.GetAncestor(top.Vote.Height - 4)
+			for b.Loop() {
+				if detector.DetectInDownset(top, block, chain.NetworkThreshold) != nil {
+					b.Fatalf("block %d has a summit, expected none", block.Height)
+				}
+			}
+		})
+	}
+}

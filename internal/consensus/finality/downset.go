@@ -46,7 +46,7 @@ func (d *Detector) DetectInDownset(top *dag.Unit, block *dag.Block, threshold ch
 // and their forks. A level lists the first unit of each sender.
 //
 // By rule V1, the downset has one chain of each sender, and none of its panoramas marks a sender
-// as faulty. So dag.Unit.HasCited is exact.
+// as faulty. So a comparison of entries is exact.
 type downsetSearch struct {
 	weights []chain.Weight
 	// latestUnits is indexed by validator. It is nil for the entries none and faulty.
@@ -77,27 +77,63 @@ func (s *downsetSearch) buildBottomLevel(block *dag.Block) (bottom []*dag.Unit) 
 
 // buildNextLevel performs the two steps of levelBuilder. It returns nil if no sender remains.
 func (s *downsetSearch) buildNextLevel(lower []*dag.Unit, quorum chain.Weight) (next []*dag.Unit) {
-	for senderCount := 0; senderCount != len(lower); {
+	var counter *citationCounter
+	for senderCount := -1; senderCount != len(lower); {
+		if counter = newCitationCounter(lower, s.weights); counter.totalWeight < quorum {
+			return nil
+		}
 		senderCount = len(lower)
 		lower = slices.DeleteFunc(slices.Clone(lower), func(first *dag.Unit) bool {
-			return s.sumCitedWeight(s.latestUnits[first.Creator], lower) < quorum
+			return counter.sumCitedWeight(s.latestUnits[first.Creator]) < quorum
 		})
 	}
+	var units []*dag.Unit
 	for _, first := range lower {
-		unit := s.latestUnits[first.Creator]
-		for unit != first && s.sumCitedWeight(unit.PreviousUnit, lower) >= quorum {
-			unit = unit.PreviousUnit
+		units = units[:0]
+		for unit := s.latestUnits[first.Creator]; unit != first.PreviousUnit; unit = unit.PreviousUnit {
+			units = append(units, unit)
 		}
-		next = append(next, unit)
+		slices.Reverse(units)
+		// The latest unit qualifies, and the first that does is usually one of the oldest.
+		next = append(next, units[findFirst(len(units)-1, func(index int) bool { return counter.sumCitedWeight(units[index]) >= quorum })])
 	}
 	return next
 }
 
-func (s *downsetSearch) sumCitedWeight(unit *dag.Unit, firstUnits []*dag.Unit) (weight chain.Weight) {
+// citationCounter weighs the senders of one level that a unit cites. It reads each panorama once, since most units share one.
+type citationCounter struct {
+	// These are indexed by validator: the entry that cites its first unit in the level, and its weight. Both are 0 for other validators.
+	firstEntries []dag.Entry
+	weights      []chain.Weight
+	totalWeight  chain.Weight
+	citedWeights map[*dag.Panorama]chain.Weight
+}
+
+func newCitationCounter(firstUnits []*dag.Unit, weights []chain.Weight) *citationCounter {
+	counter := &citationCounter{
+		firstEntries: make([]dag.Entry, len(weights)), weights: make([]chain.Weight, len(weights)), citedWeights: map[*dag.Panorama]chain.Weight{},
+	}
 	for _, first := range firstUnits {
-		if unit.HasCited(first) {
-			weight += s.weights[first.Creator]
+		counter.firstEntries[first.Creator], counter.weights[first.Creator] = first.GetEntry(), weights[first.Creator]
+		counter.totalWeight += weights[first.Creator]
+	}
+	return counter
+}
+
+// sumCitedWeight takes a unit of the level, which counts its creator whatever its panorama says.
+func (c *citationCounter) sumCitedWeight(unit *dag.Unit) chain.Weight {
+	entries := unit.Panorama.GetEntries()
+	weight, isKnown := c.citedWeights[unit.Panorama]
+	if !isKnown {
+		for validator, entry := range entries {
+			if entry >= c.firstEntries[validator] {
+				weight += c.weights[validator]
+			}
 		}
+		c.citedWeights[unit.Panorama] = weight
+	}
+	if entries[unit.Creator] < c.firstEntries[unit.Creator] {
+		weight += c.weights[unit.Creator]
 	}
 	return weight
 }
