@@ -1,6 +1,6 @@
 # The client without nonces
 
-**Problem.** `client/` had 7,178 lines, against 7,508 with nonces, and the goal was 6,008. Much of it still had the shape that nonces had required. It now has 6,007,
+**Problem.** `client/` had 7,178 lines, against 7,508 with nonces, and the goal was 6,008. Much of it still had the shape that nonces had required. It now has about 6,005,
 of which about 700 are for features that the earlier client lacked: deposits, statements and validator changes.
 
 | change | lines |
@@ -26,6 +26,18 @@ of which about 700 are for features that the earlier client lacked: deposits, st
 | one sender loses its nodes | 313 | 497 (one run) | 313 |
 
 During an outage of all nodes, a transfer now takes 3.5 copies instead of 2.8, because a busy sender's transfers no longer share one backoff. The recovery is as quick.
+
+With real processes on 32 idle EPYC cores without IFMA, the old and the new client alternately on the same node code:
+
+| run | old | new |
+| --- | --- | --- |
+| `fork-bomb`, 40 validators, 15 s: p50, ms | 66, 62, 64 | 63, 62, 64 |
+| p99, ms | 145, 134, 136 | 131, 141, 137 |
+| hedged copies of 46,000 transfers | 176, 189, 145 | 35, 76, 58 |
+| `peak` at 150,000/s, 6 s: p50, ms | 171, 170, 169 | 169, 166, 182 |
+| p99, ms | 538, 858, 874 | 719, 606, 815 |
+
+On two saturated cores, `load` took 5.6, 6.0 and 5.8 s of CPU time for 90,000 transfers with the old client, and 5.4, 5.8 and 5.7 s with the new one.
 
 ## What failed
 
