@@ -143,4 +143,7 @@ It took 32% of one of two profiled hosts. It now reads each panorama once per pa
 | 133 validators with their own | 61 | 7.6 |
 | all with their own | 93 | 46.4 |
 
+The last of the three changes gains nothing there. For a block 25 rounds deep it takes the last row from 880 to 95 ms.
+
 Whether that ends the collapse is not known. The other host spent its time on packets.
+A simulated start of 440 validators under attack, with packets three times as dear, showed no other quadratic cost in the rounds. But its first round came after 17 s and four start-up queries per pair of validators.
