@@ -12,9 +12,11 @@ import (
 
 // These settings matter only on a core that several nodes share.
 const (
-	// Each startUpInterval, a starting node sets its nice value by the CPU time that it lacks for reservedProcessorShare.
-	reservedProcessorShare = 0.25
-	startUpInterval        = 200 * time.Millisecond
+	// maxStartUpNiceOffset gives a starting node about a tenth of the scheduler weight of its neighbours, so that it uses their idle time.
+	// Each startUpInterval, the offset moves by startUpNiceStep toward reservedProcessorShare (journal/decisions/overload-control.md).
+	maxStartUpNiceOffset, startUpNiceStep = 10, 3
+	startUpInterval                       = 200 * time.Millisecond
+	reservedProcessorShare                = 0.25
 	// leaderNiceOffset gives a leader, for which the whole network waits, about 70 times their weight (journal/decisions/round-latency.md).
 	leaderNiceOffset = -19
 	minNice, maxNice = -20, 19
@@ -24,29 +26,6 @@ const (
 	priorityRetryDelay = 10 * time.Millisecond
 )
 
-// startUpPolicy lowers the nice offset from maxNiceOffset by one for each deficitPerStep of missing CPU time.
-type startUpPolicy struct {
-	maxNiceOffset  int
-	deficitPerStep time.Duration
-}
-
-// After a long absence, a node has much work and no hurry. It then leaves the rounds of its
-// neighbours undisturbed, and takes about 40% longer on a busy core (journal/decisions/start-up.md).
-var (
-	restartPolicy     = startUpPolicy{10, 15 * time.Millisecond}
-	longAbsencePolicy = startUpPolicy{19, 50 * time.Millisecond}
-)
-
-// updateDeficit returns the CPU time that the process lacks, after it has used cpuTime within interval.
-func (p startUpPolicy) updateDeficit(deficit, interval, cpuTime time.Duration) time.Duration {
-	reservedTime := time.Duration(reservedProcessorShare * float64(interval))
-	return min(max(deficit+reservedTime-cpuTime, 0), time.Duration(p.maxNiceOffset)*p.deficitPerStep)
-}
-
-func (p startUpPolicy) computeNiceOffset(deficit time.Duration) int {
-	return p.maxNiceOffset - int(deficit/p.deficitPerStep)
-}
-
 // priorityController keeps the nice value of every thread at the offset for the node's current role.
 type priorityController struct {
 	// isEnabled is set if the process may lower its nice value to originalNice.
@@ -55,8 +34,7 @@ type priorityController struct {
 
 	mutex                 sync.Mutex
 	isStarting, isLeading bool
-	policy                startUpPolicy
-	deficit               time.Duration
+	startUpNiceOffset     int
 }
 
 // newPriorityController sets the time slice, and lowers the priority until NoteCaughtUp is called, so that
@@ -71,7 +49,7 @@ func newPriorityController() *priorityController {
 	}
 	original, err := getNice(0)
 	controller := &priorityController{isEnabled: listErr == nil && err == nil && canRestoreNice(original), originalNice: original}
-	controller.policy = restartPolicy
+	controller.startUpNiceOffset = maxStartUpNiceOffset
 	controller.updateRole(&controller.isStarting, true)
 	go controller.reserveProcessorShare()
 	return controller
@@ -82,28 +60,28 @@ func (p *priorityController) reserveProcessorShare() {
 	for isStarting := true; isStarting; {
 		start, startCPUTime := time.Now(), getCPUTime()
 		time.Sleep(startUpInterval)
+		share := float64(getCPUTime()-startCPUTime) / float64(time.Since(start))
 		p.mutex.Lock()
 		if isStarting = p.isStarting; isStarting {
-			p.deficit = p.policy.updateDeficit(p.deficit, time.Since(start), getCPUTime()-startCPUTime)
+			p.startUpNiceOffset = adjustNiceOffset(p.startUpNiceOffset, share)
 			p.applyNice()
 		}
 		p.mutex.Unlock()
 	}
 }
 
+// adjustNiceOffset returns the offset that follows one at which the process has used share of a processor.
+func adjustNiceOffset(offset int, share float64) int {
+	if share < reservedProcessorShare {
+		return max(offset-startUpNiceStep, 0)
+	}
+	return min(offset+startUpNiceStep, maxStartUpNiceOffset)
+}
+
 func getCPUTime() time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // It fails only for an unknown clock.
 	return time.Duration(used.Nano())
-}
-
-// NoteLongAbsence implements node.RoleListener.
-func (p *priorityController) NoteLongAbsence() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.policy, p.deficit = longAbsencePolicy, 0; p.isStarting {
-		p.applyNice()
-	}
 }
 
 // NoteCaughtUp implements node.RoleListener.
@@ -125,7 +103,7 @@ func (p *priorityController) updateRole(flag *bool, value bool) {
 func (p *priorityController) applyNice() {
 	nice := p.originalNice
 	if p.isStarting {
-		nice = min(nice+p.policy.computeNiceOffset(p.deficit), maxNice)
+		nice = min(nice+p.startUpNiceOffset, maxNice)
 	} else if p.isLeading {
 		nice = max(nice+leaderNiceOffset, minNice)
 	}

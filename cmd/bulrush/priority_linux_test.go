@@ -34,9 +34,7 @@ func TestPriorityIsLoweredOnlyIfItCanBeRestored(t *testing.T) {
 	// In a bubble, the offset changes only while this goroutine sleeps.
 	synctest.Test(t, func(t *testing.T) {
 		controller := newPriorityController()
-		isLowered := hasNice(t, min(original+restartPolicy.maxNiceOffset, maxNice))
-		controller.NoteLongAbsence()
-		isLowered = isLowered && hasNice(t, min(original+longAbsencePolicy.maxNiceOffset, maxNice))
+		isLowered := hasNice(t, min(original+maxStartUpNiceOffset, maxNice))
 		if controller.NoteCaughtUp(); !isLowered || !hasNice(t, original) {
 			t.Errorf("all threads were lowered: %t; all were restored: %t", isLowered, hasNice(t, original))
 		}
@@ -47,16 +45,14 @@ func TestPriorityIsLoweredOnlyIfItCanBeRestored(t *testing.T) {
 // Each step of the nice value changes a thread's scheduler weight by a factor of 1.25.
 func TestStartingNodeGetsItsShareOfASaturatedCoreAndOtherwiseIdleTime(t *testing.T) {
 	const neighbourCount = 4
-	for policy, duration := range map[startUpPolicy]time.Duration{restartPolicy: time.Second, longAbsencePolicy: 5 * time.Second} {
-		for idleShare, expected := range map[float64]int{0: 0, 0.5: policy.maxNiceOffset} {
-			deficit := time.Duration(policy.maxNiceOffset/2) * policy.deficitPerStep
-			for range duration / startUpInterval {
-				weight := math.Pow(1.25, -float64(policy.computeNiceOffset(deficit)))
-				deficit = policy.updateDeficit(deficit, startUpInterval, time.Duration(max(idleShare, weight/(weight+neighbourCount))*float64(startUpInterval)))
-			}
-			if offset := policy.computeNiceOffset(deficit); offset != expected {
-				t.Errorf("%v: the offset is %d on a core with an idle share of %.1f, expected %d", policy, offset, idleShare, expected)
-			}
+	for idleShare, expected := range map[float64]int{0: 0, 0.5: maxStartUpNiceOffset} {
+		offset := maxStartUpNiceOffset / 2
+		for range time.Second / startUpInterval {
+			weight := math.Pow(1.25, -float64(offset))
+			offset = adjustNiceOffset(offset, max(idleShare, weight/(weight+neighbourCount)))
+		}
+		if offset != expected {
+			t.Errorf("the offset is %d on a core with an idle share of %.1f, expected %d", offset, idleShare, expected)
 		}
 	}
 }

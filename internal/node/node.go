@@ -52,13 +52,8 @@ type Options struct {
 	rebuild *RebuildOptions
 }
 
-// maxRestartDuration separates a restart from an absence that leaves a long backlog.
-const maxRestartDuration = 30 * time.Second
-
 // RoleListener learns how urgent the node's work is. The loop calls it.
 type RoleListener interface {
-	// NoteLongAbsence reports, before the loop runs, that the node's last block is older than maxRestartDuration.
-	NoteLongAbsence()
 	// NoteCaughtUp reports that the node has entered a state other than catching_up.
 	NoteCaughtUp()
 	// NoteLeading reports that the other validators have begun or ceased to depend on this node's next proposal.
@@ -273,9 +268,6 @@ func (n *node) openReplica(ctx context.Context) error {
 	if n.store, err = state.openStore(cancelableReplay{wrappedApplication, ctx.Err}, storeConfig); err != nil {
 		return err
 	}
-	if n.roleListener != nil && isLongAbsence(n.store.GetLastCommit(), n.startTime) {
-		n.roleListener.NoteLongAbsence()
-	}
 	if err := n.home.UpdateArchiveMarker(); err != nil {
 		return err
 	}
@@ -315,11 +307,6 @@ func (n *node) openReplica(ctx context.Context) error {
 		n.process = n.newRebuildProcess()
 	}
 	return nil
-}
-
-// isLongAbsence is false without a block, as at the launch of a network.
-func isLongAbsence(last chain.Commit, now time.Time) bool {
-	return last.Height != 0 && now.Sub(last.Time.ToTime()) > maxRestartDuration
 }
 
 // getReservedBytes returns the part of the disk cap that the indexes and the write-ahead log use.

@@ -7,9 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -20,15 +18,6 @@ type caughtUpListener func()
 
 func (l caughtUpListener) NoteCaughtUp()  { l() }
 func (caughtUpListener) NoteLeading(bool) {}
-func (caughtUpListener) NoteLongAbsence() {}
-
-func TestAbsenceIsLongIfTheLastBlockIsOld(t *testing.T) {
-	last := chain.Commit{Height: 1, Time: 1_800_000_000_000}
-	limit := last.Time.ToTime().Add(maxRestartDuration)
-	if isLongAbsence(last, limit) || !isLongAbsence(last, limit.Add(time.Second)) || isLongAbsence(chain.Commit{}, limit) {
-		t.Errorf("expected a long absence only with a block that is over %s old", maxRestartDuration)
-	}
-}
 
 func TestClientsAreRefusedWhileTheStoresOpen(t *testing.T) {
 	subject := createNodes(t, 1)[0]

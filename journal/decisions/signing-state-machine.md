@@ -32,6 +32,10 @@ Simulator, four validators, default timing, failure in rounds 1, 20, 50 and 62 o
 | --- | --- | --- |
 | kill, power loss or pause | 5.3 to 5.9 s | 3.0 to 5.4 s |
 
+A key that has spent all its credits waits for the era's usual end: up to 9.8 s here, and about 20 s with rounds of 80 ms. The chain cannot tell such a failover from a flood of requests, so that limit stays.
+
+20,400 new seeds of the suite `failover` broke no promise. They had 10,400 running copies, 10,500 standbys, 5,100 restored disks, 15,400 pauses and 17,800 power losses, and each resumed within 7 rounds and 4.2 s.
+
 ## What failed
 
 - **A holder ignored that its peers treated it as a standby.** A paused holder then never heard of the era in which its lease had moved. The mode now depends on the connections alone.

@@ -80,13 +80,25 @@ Logs of 300 validators on slow machines gave this timeline of one restart at 3,0
 | --- | --- | --- | --- |
 | A node without a quorum makes 250 handshakes a second instead of 100. Above a network delay of 300 ms its rate is as before. | Power loss of 300 validators on 32 cores, 10,000 accounts: final again, s. The trial lacked the lower rate above 120 ms. | 10.0, 9.9, 9.7 | 8.6, 8.3, 9.0 |
 | A home requests its own lease once a third of the weight has responded as holders, and under 256 blocks remain on a fast link. | 3 of 15 validators return after 27 s, five to a core, 9,000/s: from caught up to voting, s | 1.0, 1.0 | 0 in four runs, and 0.7 |
-| After an absence of over 30 s, the nice offset starts at 19, and needs 3.8 s without CPU time to reach 0 instead of 0.8 s. | The same runs: block rate in the 6 s after the return, over that before | 0.82, 0.77, 0.80 | 0.98, 0.88 |
+| Removed again: after an absence of over 30 s, the nice offset starts at 19, and needs 3.8 s without CPU time to reach 0 instead of 0.8 s. | The same runs: block rate in the 6 s after the return, over that before | 0.82, 0.77, 0.80 | 0.98, 0.88 |
 | | the p99 likewise | 2.5, 2.3, 1.0 | 1.3, 1.3 |
 | | voting again, s | 6.3, 5.2, 7.2 | 3.0, 9.8 |
 
 Other jobs loaded the machine of the last rows unevenly. A constant nice 19 gave 0.88 and 0.84, 1.3 and 1.6, and 8.0 and 9.5 s.
-The old controller took every wait for a peer for a lack of CPU time, so the next burst of work ran at the neighbours' priority. That is also why it is faster, so a short restart keeps it.
-The commit "Keep a starting node at the lowest priority until it lacks CPU time" applies the slow policy to every start, and "Use the lowest start-up priority only after a long absence" limits it.
+
+On slow machines of the testbed, one run each:
+
+| scenario | result |
+| --- | --- |
+| `fork-bomb`, before and after on the same machines | A crashed validator voted again after at most 10.3 and 6.5 s. Another set gave 9.9 s after. The builds differ in other changes too. |
+| The launch of 300, likewise, twice | From the 201st open node to the 201st with a quorum: 5.2 and 5.8 s before, 5.4 and 4.9 s after. There the cores limit the handshakes, not the rate. |
+| `power-loss` | Final again after 13.8 s: about 4 s to open, 5 s to connect, 2 s for the remaining peers, and 2 s for the first rounds. |
+| `catch-up-storm` | The live p99 rose 5.3 times, with a gap of 3.1 s, and the last validator voted after 41 s. |
+
+**So the lowest priority was removed again.** On a saturated core, one slice of 20 ms at nice 19 costs 5 s without the processor, in which the controller cannot run either, and the slowest validator shows such a pause.
+The cause of the gap is unknown, and the earlier 1.9 times came from fast machines, so nothing shows a gain at this size.
+"Keep a starting node at the lowest priority until it lacks CPU time" and "Use the lowest start-up priority only after a long absence" have it in working order, and "Return to the earlier start-up priority" removes it.
+The remaining controller takes every wait for a peer for a lack of CPU time, so the next burst of work runs at the neighbours' priority.
 
 The early request keeps both objections above: a third of the weight reveals a disk image, and a slow link or a long backlog still waits.
 After a long catch-up, an early grant would also make the validator fetch the units of a whole era, which its later request cuts short.
