@@ -231,7 +231,7 @@ func (c *Client) verifySignatures(entries ...api.HistoryEntry) error {
 	return nil
 }
 
-// ErrFutureTime is wrapped by the error for a time that neither the chain nor this machine's clock has reached.
+// ErrFutureTime is wrapped by the error for a time that neither the chain nor this machine's clock has reached, or that follows a halt.
 var ErrFutureTime = errors.New("the time is in the future")
 
 // FindLastHeight returns the last block with a time of at most instant, or 0 if the first one is later. It waits until a later
@@ -250,7 +250,7 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 		if high = block.Commit.Height; block.Commit.Time > timestamp {
 			break
 		}
-		if instant.After(time.Now()) {
+		if instant.After(time.Now()) || c.getLatestNetwork().IsHaltedAt(high) {
 			return 0, fmt.Errorf("%w: block %d is the latest", ErrFutureTime, high)
 		}
 	}

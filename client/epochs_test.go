@@ -191,3 +191,17 @@ func TestThresholdAboveATransitionIsAnError(t *testing.T) {
 		}
 	})
 }
+
+func TestTimeAfterAHaltNeedsNoFurtherBlock(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChain(t, 1)
+		ledger.ApplyActions(t, membership.Action{Kind: membership.Halt})
+		time.Sleep(time.Hour)
+		client, _ := startClient(t, ledger, Config{}, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := client.FindLastHeight(ctx, time.Now().Add(-time.Minute)); !errors.Is(err, ErrFutureTime) {
+			t.Errorf("the error is %v, expected ErrFutureTime", err)
+		}
+	})
+}
