@@ -289,13 +289,17 @@ func (s *service) serveSubmissions(ctx context.Context, receive func() (*bulrush
 		if message.GetWithProvisionalResults() && !current.isJSON {
 			request.DeliverProvisional = func(results []api.ProvisionalResult) { queue.pushProvisional(firstTag, results) }
 		}
-		if queue.undecidedCount.Add(int64(len(transfers))) > MaxUndecidedPerStream {
+		if queue.undecidedCount.Add(int64(len(transfers))) > MaxUndecidedPerStream || current.task.GetWaitTime() > maxSubmissionWait {
 			queue.pushResults(firstTag, buildOverloadResults(len(transfers)))
 		} else {
 			s.backend.Submit(ctx, request, func(results []api.Result) { queue.pushResults(firstTag, results) })
 		}
 	}
 }
+
+// A message that has waited longer than maxSubmissionWait for the CPU budget gets overloaded. Otherwise the
+// client would learn of the overload only from seconds of queued messages, and would add hedges to them.
+const maxSubmissionWait = 100 * time.Millisecond
 
 // acquireWindow waits until the stream has room for transferCount further transfers.
 func (q *resultQueue) acquireWindow(ctx context.Context, transferCount int64) error {

@@ -119,3 +119,11 @@ One run of 90 s on 286 machines of the same kind, with about 15% less CPU time p
 | after | 49,300/s | 5.7 s, 11.3 s | 0 | 62% | 1% |
 
 The target of 2 s needs 65,000/s. A quarter of these machines idled under 22%, and a twentieth under 6%, so that takes faster machines or a cheaper transfer. Four era changes also fell into the burst and its backlog.
+
+## When the API is the limit
+
+With two validators and 16 clients at twice their capacity, the rate fell from 50,000 to 20,000/s while the pools were empty. The API's CPU budget delays a stream's messages and refuses none, so no client learned of the overload.
+Their windows grew to seconds of queued messages, each node then looked silent, and a quarter of the offered transfers were hedged. The copies arrived after their blocks had left the cache, and decoding those took half of the budget.
+
+A message that has waited 100 ms for the budget now gets `overloaded`. On a core per validator, hedges fell from 132,000 to 244,000 in three runs to 6,000 and 10,000 in two, and every sent transfer became final.
+The load generator could not keep its schedule on those cores, so the runs give no rate.

@@ -14,9 +14,9 @@ type Task struct {
 	class       Class
 	clientIndex int
 	// granted is closed when the task leaves the queue with a slot.
-	granted           chan struct{}
-	isRunning, hasRun bool
-	stepStartTime     time.Duration
+	granted                 chan struct{}
+	isRunning, hasRun       bool
+	stepStartTime, waitTime time.Duration
 }
 
 type taskKey struct{}
@@ -48,11 +48,21 @@ func (t *Task) BeginStep() error {
 		return nil
 	}
 	t.EndStep()
+	requestTime := t.scheduler.getTime()
 	if t.ctx.Err() != nil || !t.scheduler.acquireSlot(t, nil) {
 		return t.ctx.Err()
 	}
 	t.isRunning, t.hasRun, t.stepStartTime = true, true, t.scheduler.getTime()
+	t.waitTime = t.stepStartTime - requestTime
 	return nil
+}
+
+// GetWaitTime returns the time for which the last step has waited for its slot and tokens.
+func (t *Task) GetWaitTime() time.Duration {
+	if t == nil {
+		return 0
+	}
+	return t.waitTime
 }
 
 // EndStep charges the current step, if any, and frees its slot.
