@@ -100,6 +100,10 @@ The pool model reproduces `overload` (20,060/s, accepted p99 3.25 s):
 
 With 24 real validators and clients that retry, blocks stayed full with two waiting blocks, and resends fell by 40%.
 
+On slow machines `overload` then had 15,300/s, an accepted p99 of 3.3 s, and no second under half of the peak. In `burst` their blocks had only 74% of the window, which is unexplained.
+We guessed that a pool's capacity falls at an era's end and that clients refill it slowly. But 40 real validators with eras of 16 rounds filled 96% of their blocks' space,
+94% with a capacity that does not fall, and 94% with clients that probe every 250 ms, at 2.6 times the resends. Neither change was kept.
+
 ## Links that are narrower than the chain
 
 65,000 transfers/s are 42 Mbit/s before the code's redundancy. No protocol lets a validator on 20 Mbit/s check them, and slowing the chain to its pace would give any five validators a brake.
