@@ -70,8 +70,8 @@ is written last. Only nodes with clients search it, so a large index now leaves 
 
 ## Keeping the records cached
 
-A later run of `large-state` with that change had a p99 of 816 ms, and runs with 1 million accounts on the same slow machines had 700 and 1,087. So only `national-state` was left.
-The figures below are from a busy AMD EPYC (Zen 5) VM, with the process in a memory cgroup.
+A later run of `large-state` with that change had a p99 of 816 ms, and runs with 1 million accounts on the same slow machines had 700 and 1,087. With the changes below it had 931 ms against 838, though one host left no record.
+`national-state` has no run on real machines since. The figures below are from a busy AMD EPYC (Zen 5) VM, with the process in a memory cgroup.
 
 The cgroup's counters confirmed the suspicion: 3,220 MB were inactive and 3 MB active, so the kernel evicted first in, first out. The best static choice is the records. A page has 248 of them
 or 113 addresses, 100 million take 1.65 GB, and a snapshot reads the changed ones again.

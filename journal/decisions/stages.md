@@ -46,3 +46,14 @@ Five validators on one core at 4,000/s used 0.149 to 0.169 cores each before the
 
 On a Xeon with IFMA, one full run carried 200,000/s, but the archive followed only about half of that. [The cause](readers-and-history.md#an-archive-at-200000-transfers-a-second) was a rate limit.
 A joined payload is checked whole if one of its parts is unchecked; checking only that part is the next thing to try.
+
+## Throughput by cores
+
+The [manual's table](../../docs/performance.md#cores) is from one VM whose processors waited under 2 s for their host in a run. Lower rates there had a p99 of 0.25 s (one core, 40,000/s), 0.27 s (two, 70,000/s)
+and 1.07 s (four, 120,000/s, the VM's first run). Four validators with eight cores each would leave none for the clients, so that row has two, and each of them admits half of the load.
+With two validators, 240,000/s on eight cores and 160,000/s on four fell to 143,000 and 56,000/s, and left transfers without a result.
+
+Two other VMs of that kind waited 44 to 655 s per run, and none of their twelve runs was valid and clean. Four validators with four or five cores carried 122,000 to 154,000/s there, and 55,000/s in the worst run.
+In the better of two full runs of `peak`, the p99 of a second was 0.2 to 2.3 s for 27 s, and then the backlog grew to the end. The archive stayed within a few blocks in every run.
+
+At 45,000/s the loop's largest costs per transfer are the leader's build, 1.7 µs, and the removal from the pool, 0.3 µs on each validator. So a round of 24,000 transfers spends 40 ms in the build alone.
