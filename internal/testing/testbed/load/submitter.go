@@ -73,7 +73,11 @@ func (s *submitter) submitTransfer(signed client.Transfer, options client.Submit
 		}
 		s.resentCount.Add(1)
 		time.AfterFunc(s.settings.RetryDelay, func() {
-			s.submitTransfer(signed, client.SubmitOptions{Timeout: remainingTime}, deliver)
+			s.submitTransfer(signed, client.SubmitOptions{Timeout: remainingTime}, func(later client.Result) {
+				// The caller signs again only if no call has sent the transfer.
+				later.SendCount += result.SendCount
+				deliver(later)
+			})
 		})
 	})
 }
