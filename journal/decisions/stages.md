@@ -56,4 +56,7 @@ With two validators, 240,000/s on eight cores and 160,000/s on four fell to 143,
 Two other VMs of that kind waited 44 to 655 s per run, and none of their twelve runs was valid and clean. Four validators with four or five cores carried 122,000 to 154,000/s there, and 55,000/s in the worst run.
 In the better of two full runs of `peak`, the p99 of a second was 0.2 to 2.3 s for 27 s, and then the backlog grew to the end. The archive stayed within a few blocks in every run.
 
+On a fourth VM, two more full runs waited 161 and 222 s, and carried 137,000 and 151,000/s. When it became quiet, four validators with five cores carried 218,000 of 240,000/s for 10 s, with a clean checker and a p50 of 1.3 s.
+Three with eight cores carried 161,000 of 200,000/s, in a run whose clients fell behind on the other eight.
+
 At 45,000/s the loop's largest costs per transfer are the leader's build, 1.7 µs, and the removal from the pool, 0.3 µs on each validator. So a round of 24,000 transfers spends 40 ms in the build alone.
