@@ -62,6 +62,8 @@ It had emulated sites again, slow machines, and half the duration, so that an er
 For the first 25 s the p50 was 4 to 7 s. The payload window was at its floor of 160 KiB, about 3,600 transfers a second, because its base interval was a quartile of 16 samples that began as zeros.
 The quartile now covers only the samples so far, from four on. Later seconds without a fault had a p50 of 1.2 to 1.3 s.
 
+**Prediction** for separate sites and the full duration: a p50 of 1.0 s and a p99 of 2.3 s, which misses both targets. Two simulated runs of 300 validators had 967 and 992 ms, and 2,290 and 2,010.
+
 ## The hedge
 
 The hedge waits a median round trip, for a leader that must fetch the last proposal. But that leader asks the first twelfth of the senders, which are near it.
