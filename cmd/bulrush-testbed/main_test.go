@@ -344,6 +344,7 @@ faults:
 }
 
 func TestPlainClientsResendUnderAPILoad(t *testing.T) {
+	testutil.RequireLongTests(t)
 	f := newFixture(t, `
 duration: 6s
 drain: 2m

@@ -50,6 +50,7 @@ func (w *workspace) waitForOutput(expectedText, format string, arguments ...any)
 }
 
 func TestNetworkResumesAfterMostValidatorsLoseData(t *testing.T) {
+	testutil.RequireLongTests(t)
 	w := newWorkspace(t)
 	processes, _, payee := w.launchFundedNetwork()
 	var balance uint64
@@ -103,6 +104,7 @@ func TestArchiveServesItsBlocksAfterItsNetworkHasEnded(t *testing.T) {
 
 // No validator runs, so only the other archive has the lost blocks.
 func TestArchiveFillsItsGapFromAnotherArchive(t *testing.T) {
+	testutil.RequireLongTests(t)
 	const sourceIndex = archiveIndex + 1
 	w := newWorkspace(t)
 	processes, _, payee := w.launchFundedNetwork()

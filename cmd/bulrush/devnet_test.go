@@ -117,6 +117,7 @@ func startLoad(t *testing.T, manifest *devnet.Manifest) (stopLoad func() []clien
 }
 
 func TestSevenValidatorsKeepOneOrderAcrossRestarts(t *testing.T) {
+	testutil.RequireLongTests(t)
 	w := newWorkspace(t)
 	_, manifest := w.startDevnet(7)
 	nodes := manifest.Validators

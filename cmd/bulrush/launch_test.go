@@ -167,6 +167,7 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 }
 
 func TestValidatorReturnsWithEmptyOrOldDisk(t *testing.T) {
+	testutil.RequireLongTests(t)
 	w := newWorkspace(t)
 	processes, _, payee := w.launchFundedNetwork()
 	nodeHome, backup := w.getPath(getHome("first", 3)), w.getPath("backup")

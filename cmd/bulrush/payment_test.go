@@ -59,6 +59,7 @@ func TestTransferCommandReportsWhatWasPaid(t *testing.T) {
 }
 
 func TestObserverWithoutTheBlockDoesNotRefuseAPaidTransfer(t *testing.T) {
+	testutil.RequireLongTests(t)
 	w := newWorkspace(t)
 	_, _, payee := w.launchFundedNetwork()
 	const format = "transfer --node %s --key payer.key --to %s --amount 5000 --payment-file paid.json"

@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 const day = 24 * time.Hour
@@ -65,6 +66,7 @@ func TestWrongClocksNeverStopFinality(t *testing.T) {
 
 // Honest witnesses and backup proposals cite the rejected proposal, which must not make it acceptable to a late validator.
 func TestHostileLeadersCannotAdvanceTheTime(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	proposedCount := 0
 	for seed := range uint64(30) {

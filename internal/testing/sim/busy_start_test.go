@@ -25,6 +25,7 @@ func TestBusyStartRepeatsFewRequests(t *testing.T) {
 }
 
 func TestPacketFloodersAreDisconnectedAndPacedOnesAreNot(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	const attackerCount, honestCount = 21, floodguard.MinValidatorCount - 21
 	for behavior, expectsPenalties := range map[string]bool{"packet_flood": true, "paced_flood": false} {

@@ -77,6 +77,7 @@ func TestBackupFromBeforeTheLastStartNeverSignsTwice(t *testing.T) {
 
 // All homes move at once, several times. The operators confirm each move.
 func TestChainResumesAfterAllHomesMove(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for seed := range uint64(24) {
 		scenario, isClean, hasAbsentValidator := NewScenario(seed, 7), seed%2 == 0, seed%4 < 2

@@ -83,6 +83,7 @@ func newDataLossScenario(validatorCount int, snapshotInterval chain.Height) *Sce
 }
 
 func TestHalfOfTheValidatorsLoseAnyPartOfTheirData(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for first := range dataLosses {
 		for second := range dataLosses {

@@ -6,10 +6,12 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // Three near validators have rounds of 25 ms. When one stops, the quorum needs a round trip of 0.8 s.
 func TestTimeoutGrowsWhenTheQuorumSuddenlyNeedsADistantValidator(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	const roundTrip, faultDuration = 800 * time.Millisecond, 45 * time.Second
 	// The timeout adapts within 6 rounds, and a bare quorum needs up to 9 for a certificate.

@@ -1,8 +1,13 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
 
 func TestRandomFailoversKeepPromises(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	faultCounts := map[FaultKind]int{}
 	for seed := range uint64(32) {

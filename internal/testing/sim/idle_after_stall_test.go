@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestIdleRoundDoesNotProlongAStall(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	// The longest stall exceeds the finality timeout.
 	for _, fault := range []Fault{

@@ -291,6 +291,7 @@ func TestTakeOverMovesAValidatorOfAnyWeightWithoutAStall(t *testing.T) {
 
 // The holder fails at several points of an era, of which the first 16 rounds cannot end it.
 func TestStandbyVotesWithinTenSecondsOfTheHoldersFailure(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for _, submitInterval := range []time.Duration{0, 50 * time.Millisecond} {
 		for _, kind := range []FaultKind{FaultKill, FaultPowerLoss, FaultPause} {
