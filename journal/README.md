@@ -341,6 +341,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Peers that read slowly kept returning validators from catching up](bugs/slow-readers.md)
 - [A signer that failed slowly kept `Send` beyond its timeout](bugs/slow-signer-delayed-send.md)
 - [A slow external signer delays the payments behind a nonce gap](bugs/slow-signer-delays-fillers.md)
+- [With a short snapshot interval, snapshots expire before a restore finishes](bugs/snapshots-expire-before-a-restore.md)
 - [A sole validator with slow syncs closed every round without a block](bugs/sole-leader-livelock.md)
 - [A sole quorum forked when its original resumed after a takeover](bugs/sole-quorum-beside-its-copy.md)
 - [A sole quorum finalizes alone after an abandoned takeover](bugs/sole-quorum-withholds-its-units.md)
