@@ -83,3 +83,8 @@ promisecheck's rule `P11-unsettled` is unchanged. A sender without the fee could
 ## Acknowledgments of datagrams
 
 `TestDatagramPathNeedsRecentAcknowledgments` follows [the new rule](slow-machine-cost.md#packets): the path ends 27 s after the first lost message instead of 25 s after the last acknowledgment. It also requires the end of an idle path.
+
+## Overload
+
+For [the national burst](national-collapse.md), `TestLatency` also signs a transfer again that the client refused unsent, and now limits the proofs of expiry to 5%.
+`TestJoinedPayloadEqualsItsDecodedBytes` expects fewer signature checks. The count of forwarders went with its assertion. A second reading found none of them weaker.
