@@ -7,15 +7,15 @@ import (
 
 // Transfers for which no node has space wait in one backlog, and leave it oldest first, whatever their sender.
 // Each result makes space for the next, so an overloaded node gets few transfers that it must refuse.
-// One that was never sent and would expire in a node's pool is refused. Its proof of expiry would cost more than a payment.
+// One that was never sent and would expire or time out in a node's pool is refused. It would use capacity and bring no payment or no result.
 
 const (
 	// The limits of nodeWindow.size. maxWindow is below the number of open transfers that a node allows a stream.
 	minWindow     = 32
 	initialWindow = 4096
 	maxWindow     = 28000
-	// windowGrowth is added per final result while half of the window is in use.
-	windowGrowth = 2
+	// windowGrowth is added per final result while half of the window is in use, and windowDecrease subtracted per timeout.
+	windowGrowth, windowDecrease = 2, 8
 	// One retry delay after a refusal, a node gets one in probeDivisor more transfers than
 	// it held then. That excess grows about eight times in each further delay.
 	probeDivisor = 8
@@ -71,7 +71,7 @@ func (s *submitter) isExpiring(checked *submission) bool {
 // sendBacklog sends the oldest waiting submissions while a node has space.
 func (s *submitter) sendBacklog(now time.Time) {
 	for next := s.backlog.findFirst(math.MaxInt64); next != nil; next = s.backlog.findFirst(math.MaxInt64) {
-		if next.sendCount == 0 && !next.wasExpiring && s.isOverloaded(now) && s.isExpiring(next) {
+		if next.sendCount == 0 && s.isOverloaded(now) && ((!next.wasExpiring && s.isExpiring(next)) || next.deadline.Sub(now) < s.hedging.delay) {
 			s.finishSubmission(next, buildResult(StatusRefused, ReasonOverloaded, nil))
 			continue
 		}

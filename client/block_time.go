@@ -18,8 +18,7 @@ const (
 	// A certified time is used for the window divided by maxAgeDivisor.
 	maxAgeDivisor = 12
 	// A certified time agrees with the local clock if they differ by less than the window divided by toleranceDivisor.
-	toleranceDivisor  = 4
-	blockPollInterval = 200 * time.Millisecond
+	toleranceDivisor = 4
 )
 
 // ErrNoBlockTime is wrapped by the error for a payment that was not signed because no node proved a recent block time.
@@ -114,7 +113,7 @@ func (c *Client) waitForRecentTime(ctx context.Context, target *node) (Timestamp
 	for err == nil && latest <= first && !c.chainClock.agreesWithLocalClock(latest) {
 		// A node without a quorum fails this call with the reason.
 		_, err = callMethod(ctx, target, service.GetAccount, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true})
-		if err = cmp.Or(err, waitForDuration(ctx, blockPollInterval)); err == nil {
+		if err = cmp.Or(err, waitForDuration(ctx, pageRetryDelay)); err == nil {
 			latest, err = c.fetchBlockTime(ctx, target)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -506,6 +507,40 @@ func TestTimerDelayIsPositive(t *testing.T) {
 			if delay := getTimerDelay(time.Now().Add(offset)); delay <= 0 {
 				t.Errorf("the delay for a deadline in %s is %s, expected a positive one", offset, delay)
 			}
+		}
+	})
+}
+
+// A backlog in order would send each transfer just before its timeout, and timeouts would free the window for more.
+func TestShortTimeoutsKeepAnOverloadedNodeUseful(t *testing.T) {
+	runCases(t, map[string]int{"slow node": 1000, "quick node": 4000}, func(t *testing.T, capacity int) {
+		const seconds = 16
+		ledger, freeAt := rpctest.NewChain(t, "test"), time.Now()
+		backend := &faultyBackend{Chain: ledger}
+		var mutex sync.Mutex
+		backend.submit = func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			freeAt = time.Now().Add(max(time.Until(freeAt), 0) + time.Duration(len(request.Transfers))*time.Second/time.Duration(capacity))
+			result := api.Result{Status: api.StatusFinal, Outcome: Applied, Height: Height(backend.receivedCount.Load())}
+			time.AfterFunc(time.Until(freeAt)+100*time.Millisecond, func() { respondToAll(result)(ctx, request, deliver) })
+		}
+		client, _ := startClient(t, ledger, Config{SkipProofs: true}, backend)
+		var finalCount atomic.Int64
+		for index := range 2 * capacity * seconds {
+			if index%(capacity/10) == 0 {
+				time.Sleep(50 * time.Millisecond)
+			}
+			signed := Transfer{Sender: Address{byte(index)}, Amount: 1, PaymentID: uint64(index), ExpiresAt: uint64(time.Now().Unix() + 30)}
+			client.SubmitAsync(signed, SubmitOptions{Timeout: 2 * time.Second}, func(result Result) {
+				if result.Status == StatusFinal && index >= capacity*seconds {
+					finalCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(3 * time.Second)
+		if count, expected := finalCount.Load(), int64(capacity*seconds/2/4); count < expected {
+			t.Errorf("%d transfers of the second half are final, expected at least %d", count, expected)
 		}
 	})
 }

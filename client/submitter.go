@@ -214,6 +214,9 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
 	for _, open := range submissions {
+		if open.route != nil && open.entry != nil && reason == ReasonTimeout && open.threshold <= DefaultThreshold {
+			open.entry.size = max(open.entry.size-windowDecrease, minWindow) // The node still holds the transfer.
+		}
 		switch {
 		case open.route == nil:
 		case len(open.prunedNodes) > 0 && reason == ReasonTimeout:

@@ -47,3 +47,10 @@ On two saturated cores, `load` took 5.6, 6.0 and 5.8 s of CPU time for 90,000 tr
 - Without the share of refusals as a second signal of overload, the p99 of the two overload scenarios is 2% higher, and no higher than with routes. It went.
 - Ranking a query's errors with a sort, and proving the reported heights in descending order, were no shorter.
 - Only `SubmitBatch`, without the duplex stream, would save about 75 lines. It was not built: each message would cost the node a call.
+
+## Short timeouts at one overloaded node
+
+With calls that time out after 2 s and twice one node's capacity, no transfer became final any more. Each timeout freed the window although the node still held the transfer, and the backlog sent
+transfers just before their timeout. The routes had probably hidden this, because one timeout made all of a sender's transfers back off. A timeout now shrinks the node's window by 8, and in an overload
+the backlog refuses an unsent transfer with less than a hedge delay left. In `TestShortTimeoutsKeepAnOverloadedNodeUseful`, the results rose from none to 75% and 47% of the capacity.
+The refusal alone, or a decrease only while the backlog is blocked, gave almost none. Decreases of 1 to 4 and margins of 0.7 to 2 delays gave 30 to 85%, none better in both cases: the window still oscillates.
