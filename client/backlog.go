@@ -71,7 +71,7 @@ func (s *submitter) isExpiring(checked *submission) bool {
 // sendBacklog sends the oldest waiting submissions while a node has space.
 func (s *submitter) sendBacklog(now time.Time) {
 	for next := s.backlog.findFirst(math.MaxInt64); next != nil; next = s.backlog.findFirst(math.MaxInt64) {
-		if next.sendCount == 0 && s.isOverloaded(now) && ((!next.wasExpiring && s.isExpiring(next)) || next.deadline.Sub(now) < s.hedging.delay) {
+		if next.sendCount == 0 && s.isOverloaded(now) && ((!next.wasExpiring && s.isExpiring(next)) || next.deadline.Sub(now) < min(s.hedging.delay, initialHedgeDelay)) {
 			s.finishSubmission(next, buildResult(StatusRefused, ReasonOverloaded, nil))
 			continue
 		}

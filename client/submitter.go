@@ -71,9 +71,9 @@ type submitter struct {
 	retryDelay  time.Duration
 	maxInFlight int
 
-	mutex        sync.Mutex
-	routes       map[Address]*route
-	lastSequence int64
+	mutex, callerMutex sync.Mutex
+	routes             map[Address]*route
+	lastSequence       int64
 	// backlog holds the submissions that wait for a node with space. None had any at blockedAt.
 	backlog         submissionQueue
 	blockedAt       time.Time
@@ -124,8 +124,15 @@ func (s *submitter) unlockAndDeliverResults() {
 	}
 }
 
-func (s *submitter) startSubmissions(ctx context.Context, submissions ...*submission) {
+// lockForCaller lets one caller or timeout at a time wait for mutex, so that the streams never wait behind thousands.
+func (s *submitter) lockForCaller() {
+	s.callerMutex.Lock()
+	defer s.callerMutex.Unlock()
 	s.mutex.Lock()
+}
+
+func (s *submitter) startSubmissions(ctx context.Context, submissions ...*submission) {
+	s.lockForCaller()
 	defer s.unlockAndDeliverResults()
 	for _, started := range submissions {
 		switch {
@@ -211,7 +218,7 @@ func (s *submitter) addCompletion(finished *submission, result Result) {
 
 // abandonSubmissions ends the open ones of submissions with the most that is known about each.
 func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission) {
-	s.mutex.Lock()
+	s.lockForCaller()
 	defer s.unlockAndDeliverResults()
 	for _, open := range submissions {
 		if open.route != nil && open.entry != nil && reason == ReasonTimeout && open.threshold <= DefaultThreshold {
