@@ -1,6 +1,6 @@
 # The client without nonces
 
-**Problem.** `client/` had 7,178 lines, against 7,508 with nonces, and the goal was 6,008. Much of it still had the shape that nonces had required. It now has about 6,005,
+**Problem.** `client/` had 7,178 lines, against 7,508 with nonces, and the goal was 6,008. Much of it still had the shape that nonces had required. It now has 6,008,
 of which about 700 are for features that the earlier client lacked: deposits, statements and validator changes.
 
 | change | lines |
@@ -11,7 +11,7 @@ of which about 700 are for features that the earlier client lacked: deposits, st
 | The first provisional result starts the ordinary query for its block, at the collector and the entry node. That replaces the separate call to the collector and the request for the next block. The calls of a stream are one `errgroup`. | -135 |
 | `Status` and `Reason` are defined once, in `types`, with their comments | -35 |
 | One wait for the block time, one place for the client's own refusals, one signal of overload, one search for a usable node | -135 |
-| Seven short files joined others, which saves only their imports | -50 |
+| Eight short files joined others, which saves only their imports | -57 |
 
 ## Scheduling
 
@@ -54,3 +54,7 @@ With calls that time out after 2 s and twice one node's capacity, no transfer be
 transfers just before their timeout. The routes had probably hidden this, because one timeout made all of a sender's transfers back off. A timeout now shrinks the node's window by 8, and in an overload
 the backlog refuses an unsent transfer with less than a hedge delay left. In `TestShortTimeoutsKeepAnOverloadedNodeUseful`, the results rose from none to 75% and 47% of the capacity.
 The refusal alone, or a decrease only while the backlog is blocked, gave almost none. Decreases of 1 to 4 and margins of 0.7 to 2 delays gave 30 to 85%, none better in both cases: the window still oscillates.
+
+That was not enough on real processes. With 7 validators, one gateway and the client on 4 cores, and 40,000 to 80,000/s offered, 3 of 9 runs still fell below 7,000/s. A profile showed about 100,000 timeouts and resends
+queued at the submitter's mutex, with the stream's reader and writer behind them. Those callers now pass a second mutex first, and the margin is at most 1 s, since a hedge delay above the timeout refused everything.
+With both, not measured apart, 18 shorter runs gave 18,700 to 35,500/s. The client with routes gave 26,700 to 35,100/s in 9 runs.
