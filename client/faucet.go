@@ -18,9 +18,6 @@ import (
 	"github.com/bulrush-network/bulrush/types"
 )
 
-// faucetProbeTimeout limits the status query that precedes a request for funds.
-const faucetProbeTimeout = 5 * time.Second
-
 // RequestFunds calls one faucet after another to fund recipient, until one does not refuse. For a final result,
 // the recipient and the returned amount are those of a proved transfer that became final during the call.
 func (c *Client) RequestFunds(ctx context.Context, recipient Address) (amount uint64, result Result, err error) {
@@ -63,7 +60,7 @@ func excludesGrant(err error) bool {
 
 func (c *Client) requestGrant(ctx context.Context, target *node, recipient Address) (Result, error) {
 	// A hung node must be skipped before the request, which cannot be withdrawn.
-	probeContext, cancel := context.WithTimeout(ctx, faucetProbeTimeout)
+	probeContext, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	if len(c.nodes.nodes) > 1 {
 		if _, err := callMethod(probeContext, target, service.GetStatus, &bulrushv1.GetStatusRequest{}); err != nil {

@@ -1,6 +1,6 @@
 # The client without nonces
 
-**Problem.** `client/` had 7,178 lines, against 7,508 with nonces, and the goal was 6,008. Much of it still had the shape that nonces had required. It now has 6,008,
+**Problem.** `client/` had 7,178 lines, against 7,508 with nonces, and the goal was 6,008. Much of it still had the shape that nonces had required. It now has 6,006,
 of which about 700 are for features that the earlier client lacked: deposits, statements and validator changes.
 
 | change | lines |
