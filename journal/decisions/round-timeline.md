@@ -62,3 +62,8 @@ On the fourth set it is about 75 µs, a limit of 13,000/s, so the burst builds a
 | Fewer bytes per validator, with a lower expansion of the code or one copy per machine | The broadcast is about a third of a burst's round, and its CPU time competes with the rest. |
 | Relays drop a proposal that is too large to be confirmed | Those rounds take 145 to 185 ms. |
 | Lower priority for speculation | It already starts a quarter of a round after the validation, and an [earlier trial](round-latency.md) of nice values gained nothing in the median. |
+
+## Question for the next design
+
+Do the cheaper rounds, the era change without a pause and the reworked streaming hold on the testbed's machines, where the slowest third of the hosts sets the round?
+Loopback runs show neither their memory costs nor their spread. The same 287 machines run `national`, then the brief's scenarios in four sets, and then `thousand`.
