@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -26,14 +27,17 @@ const (
 // nodeWindow limits the open attempts at one node. The submitter's mutex guards it.
 type nodeWindow struct {
 	attemptCount, size int
+	minLatency         time.Duration // It covers the results since the last timeout.
 	// At refusedAt the node lacked capacity, held heldCount transfers, and asked for a wait of retryDelay.
 	refusedAt  time.Time
 	heldCount  int
 	retryDelay time.Duration
 }
 
-func (w *nodeWindow) recordResult() {
-	if 2*w.attemptCount >= w.size {
+// recordResult grows the window, unless the node's queue has used a quarter of the time from the send to the timeout.
+func (w *nodeWindow) recordResult(latency, availableTime time.Duration) {
+	w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
+	if 2*w.attemptCount >= w.size && latency-w.minLatency < availableTime/4 {
 		w.size = min(w.size+windowGrowth, maxWindow)
 	}
 }
@@ -93,6 +97,9 @@ func (s *submitter) sendBacklog(now time.Time) {
 // findSpace returns the target of next if that has space. Otherwise it moves the route to a preferred node with space, or returns nil.
 func (s *submitter) findSpace(next *submission, now time.Time) *node {
 	target := s.selectTarget(next, now)
+	if target.progressAt.IsZero() && s.isOverloaded(now) && s.hedging.sampleCount > 0 {
+		target.size = minWindow // Other nodes have results, and this one may be silent.
+	}
 	if target.hasSpace(next, now) {
 		return target
 	}

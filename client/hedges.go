@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// Each submission earns hedgeRatio of an extra copy.
-	hedgeRatio = 0.25
+	// Each submission earns hedgeRatio of a copy, and each hedge that brings the result hedgeReward, so a silent node's transfers drain exponentially.
+	hedgeRatio, hedgeReward = 0.25, 2
 	// maxPostponedDelays is the number of hedge delays after which progress no longer postpones a hedge.
 	maxPostponedDelays = 4
 	// stallHedgesPerDelay is the number of hedges per hedge delay while no transfer was overtaken.
@@ -109,6 +109,7 @@ func (s *submitter) recordLatency(successful *attempt, now time.Time) {
 		if successful.target.progressAt = now; finished.hedgeCount == 0 && finished.threshold <= DefaultThreshold {
 			sampleNode()
 		}
+		s.hedges.tokens += hedgeReward * float64(min(finished.hedgeCount, 1))
 	}
 }
 

@@ -222,7 +222,7 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 	defer s.unlockAndDeliverResults()
 	for _, open := range submissions {
 		if open.route != nil && open.entry != nil && reason == ReasonTimeout && open.threshold <= DefaultThreshold {
-			open.entry.size = max(open.entry.size-windowDecrease, minWindow) // The node still holds the transfer.
+			open.entry.size, open.entry.minLatency = max(open.entry.size-windowDecrease, minWindow), 0 // The node still holds the transfer.
 		}
 		switch {
 		case open.route == nil:
