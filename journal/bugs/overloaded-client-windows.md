@@ -17,5 +17,8 @@ The second rule applies only once some transfer was final. Otherwise a stall kep
 It now stops growing once the latency exceeds its minimum by a quarter of the time from the send to the timeout. The median of 48 runs is 99% of the capacity, and the worst 45%.
 With the default timeout that limit is many seconds.
 
+**On real processes,** three alternating runs of `peak` for 15 s with `avx2` ordered 162,500, 180,800 and 205,500/s before these changes, two of them with unfinished transfers.
+Afterwards they ordered 200,000, 198,500 and 201,300/s, all final, with a p99 of 1.0 to 1.6 s. One run of 60 s each with IFMA still fell behind, at 150,000/s before and 107,000/s after.
+
 **A crash of the race detector** (`CHECK failed: tsan_rtl.cpp:346`) ended one run of this package. It resembles the [shared timer context](due-timers-in-synctest.md), and
 golang/go#78156 reports such failures in `synctest`. We did not reproduce it. `.ci/run` now gives the two tests with the most timers one processor under the race detector.
