@@ -162,6 +162,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [One node made a valid transfer end as `invalid_signature`](bugs/disproved-refusals.md)
 - [`TestLatency` crashed under the race detector](bugs/due-timers-in-synctest.md)
 - [Silent nodes and short timeouts defeated the client's windows](bugs/overloaded-client-windows.md)
+- [A restored archive sometimes catches up slowly](bugs/restored-archive-catches-up-slowly.md)
 - [`refused` beside `final` in one response](bugs/duplicates-in-a-request.md)
 - [A payload was taken for a frame of the block store](bugs/embedded-frames.md)
 - [Equal payments were still both reported as applied](bugs/equal-payments-without-a-proof.md)
