@@ -73,6 +73,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.NodeExecutable, "bulrush", "", "executable of the honest nodes (default the bulrush beside this program)")
 	flags.StringArrayVar(&definition.ConfigOverrides, "set", nil, "section.key=value for the configuration of every node, such as consensus.min_round=80ms")
 	flags.IntSliceVar(&options.ProfiledNodes, "profile", nil, "indexes of the nodes whose CPU and heap profiles are saved")
+	flags.DurationSliceVar(&options.TimelineOffsets, "timeline", nil, "times of the run from which every node's stages and milestones are saved for 25 s")
 	flags.IntVar(&definition.BasePort, "base-port", 0, fmt.Sprintf("first of 3 ports per node and 1 per host (default any free range, or %d with --hosts)", runner.DefaultBasePort))
 	flags.StringSliceVar(&definition.Hosts, "hosts", nil, "names or IP addresses of all hosts, in the order that the plan command prints")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "index of this host in --hosts")

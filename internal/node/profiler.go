@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
@@ -13,7 +14,8 @@ type stageProfiler struct {
 	getTime    func() time.Duration
 	histograms *prometheus.HistogramVec
 	// byStage belongs to the loop.
-	byStage map[replica.Stage]prometheus.Observer
+	byStage  map[replica.Stage]prometheus.Observer
+	timeline timelineRecorder
 }
 
 func newStageProfiler(getTime func() time.Duration) *stageProfiler {
@@ -30,5 +32,13 @@ func (p *stageProfiler) End(stage replica.Stage, begin time.Duration) {
 		histogram = p.histograms.WithLabelValues(string(stage))
 		p.byStage[stage] = histogram
 	}
-	histogram.Observe((p.getTime() - begin).Seconds())
+	duration := p.getTime() - begin
+	histogram.Observe(duration.Seconds())
+	if duration >= minTimelineStage {
+		p.timeline.addEvent(timelineEvent{name: string(stage), begin: begin, duration: duration})
+	}
+}
+
+func (p *stageProfiler) Mark(milestone replica.Milestone, era chain.Era, round chain.Round, value int) {
+	p.timeline.addEvent(timelineEvent{name: string(milestone), begin: p.getTime(), era: era, round: round, value: value})
 }

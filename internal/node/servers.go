@@ -106,6 +106,7 @@ func (n *node) newMetricsServer(wrapRoutes func(http.Handler) http.Handler) *htt
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		routes.Handle("/debug/pprof/"+path, requireLocalClient(handler))
 	}
+	routes.Handle("GET /debug/timeline", requireLocalClient(http.HandlerFunc(n.profiler.serveTimeline)))
 	scheduler := quota.NewScheduler(metricsCPUPercent, 1)
 	server := &http.Server{
 		Handler: limitMonitoring(wrapRoutes(routes), scheduler), MaxHeaderBytes: maxMetricsHeaderBytes,

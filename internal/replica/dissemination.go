@@ -46,6 +46,7 @@ func newRelayBudgets(network *chain.Network) []tokenbucket.Bucket {
 func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	defer r.endStage(StageBroadcast, r.beginStage())
 	encoded := wire.Encode(r.era, r.citeParts(proposal))
+	r.markMilestone(MilestoneProposed, proposal.GetLeaderRound(), len(encoded))
 	r.payloads.drain.recordBroadcast(r.now, len(encoded))
 	failureRate := usualFailureRate
 	if !r.hasQuorumMargin() {
@@ -215,6 +216,7 @@ func (r *Replica) handleProposal(leader chain.ValidatorIndex, proposal *wire.Pro
 	if !r.admitBundleCost(leader, proposal) {
 		return
 	}
+	r.markMilestone(MilestoneReceived, proposal.GetLeaderRound(), int(leader))
 	r.lastProposalKey = r.buildBroadcastKey(leader, proposal)
 	if r.isEarlyRound(proposal.GetLeaderRound()) {
 		r.holdProposal(leader, proposal, encoded)

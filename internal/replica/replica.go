@@ -329,6 +329,7 @@ func (r *Replica) advanceCore() bool {
 	output := r.core.Advance(r.now)
 	r.endStage(StageConsensus, begin)
 	for _, proof := range output.EarlyProofs {
+		r.markMilestone(MilestoneProved, r.core.GetRound(), int(proof.Commit.Height))
 		r.config.Listener.OnEarlyProof(proof)
 	}
 	if slices.ContainsFunc(r.payloads.earlyProposals, r.isProposalDue) {
@@ -379,6 +380,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 	if r.err != nil {
 		return
 	}
+	r.markOutput(output)
 	for _, proposal := range output.Proposals {
 		r.broadcastProposal(proposal)
 		r.floodGuard.RecordTurn(r.now)

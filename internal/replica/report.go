@@ -121,6 +121,9 @@ func (r *Replica) reportFinality() {
 		r.recordFailure(r.config.Store.Sync())
 	}
 	if r.err == nil && heights != r.reports.heights {
+		if height := heights[chain.NetworkThreshold]; height != r.reports.heights[chain.NetworkThreshold] {
+			r.markMilestone(MilestoneFinal, 0, int(height))
+		}
 		r.reports.heights = heights
 		r.config.Listener.OnFinality(&r.reports.heights)
 	}

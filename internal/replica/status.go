@@ -75,6 +75,8 @@ type Profiler interface {
 	Begin() time.Duration
 	// End records that stage ran from the result of Begin until now.
 	End(stage Stage, begin time.Duration)
+	// Mark records that the replica has reached milestone now.
+	Mark(milestone Milestone, era chain.Era, round chain.Round, value int)
 }
 
 // Counters are totals since the process started.

@@ -163,6 +163,7 @@ func (r *Replica) startSpeculation(blocks []*dag.Block) (hasCompleted bool) {
 	return r.queueJob(&r.stages.execute, StageSpeculate, entries, func() { commits, err = r.speculateBlocks(inputs) }, func() {
 		r.recordFailure(err)
 		for index := range commits {
+			r.markMilestone(MilestoneSpeculated, inputs[index].header.Round, int(blocks[index].Height))
 			r.core.HandleSpeculated(blocks[index], &commits[index])
 			if proposer := blocks[index].Header.Proposer; inputs[index].payload.IsVoid() && proposer != r.self && index == len(blocks)-1 {
 				cause := fmt.Errorf("%w: block %d has a wrong signature", chain.ErrInvalid, blocks[index].Height)

@@ -66,6 +66,9 @@ func (NoProfiler) Begin() time.Duration { return 0 }
 // End implements Profiler.
 func (NoProfiler) End(Stage, time.Duration) {}
 
+// Mark implements Profiler.
+func (NoProfiler) Mark(Milestone, chain.Era, chain.Round, int) {}
+
 // NoListener ignores all events.
 type NoListener struct{}
 

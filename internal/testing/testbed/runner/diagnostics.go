@@ -19,6 +19,7 @@ const (
 	diagnosticsDirectory = "nodes"
 	fetchTimeout         = 10 * time.Second
 	maxDiagnosticSize    = 16 << 20
+	timelineDuration     = 25 * time.Second
 	maxProfileDuration   = 30 * time.Second
 	// The saved logs of one host have at most these sizes in total.
 	distributedLogBudget = 256 << 10
@@ -54,29 +55,39 @@ func (s *supervisor) saveDiagnostics(ctx context.Context) {
 	if plan.Placement.IsDistributed && s != s.host.nodes[0] && !isProfiled {
 		return
 	}
-	saveAt := func(offset time.Duration, path, suffix string, extraTime time.Duration) {
-		if !s.host.waitUntil(ctx, offset) || !s.current.Load().isRunning() {
-			return
-		}
-		content, err := s.fetchDiagnostic(ctx, path, extraTime)
-		if err == nil {
-			err = s.writeDiagnostic(suffix, content)
-		}
-		if err != nil {
-			s.host.printProgress("%s: cannot save %s: %v", s.Name, suffix, err)
-		}
-	}
 	if !s.host.isResumed {
-		saveAt(0, "/metrics", "start.prom", 0)
+		s.saveDiagnostic(ctx, 0, "/metrics", "start.prom", 0)
 	}
 	if isProfiled {
 		duration := s.host.getProfileDuration()
-		saveAt(plan.Duration/2, fmt.Sprintf("/debug/pprof/profile?seconds=%d", duration/time.Second), "cpu.pprof", duration)
-		saveAt(0, "/debug/pprof/heap", "heap.pprof", 0)
+		s.saveDiagnostic(ctx, plan.Duration/2, fmt.Sprintf("/debug/pprof/profile?seconds=%d", duration/time.Second), "cpu.pprof", duration)
+		s.saveDiagnostic(ctx, 0, "/debug/pprof/heap", "heap.pprof", 0)
 	}
-	saveAt(plan.Duration, "/metrics", "end.prom", 0)
+	s.saveDiagnostic(ctx, plan.Duration, "/metrics", "end.prom", 0)
 	if isProfiled {
-		saveAt(0, "/metrics/peers", "peers.prom", 0)
+		s.saveDiagnostic(ctx, 0, "/metrics/peers", "peers.prom", 0)
+	}
+}
+
+// saveTimelines saves what the node does for timelineDuration from each of the requested offsets.
+func (s *supervisor) saveTimelines(ctx context.Context) {
+	for _, offset := range s.host.options.TimelineOffsets {
+		path := fmt.Sprintf("/debug/timeline?seconds=%d", timelineDuration/time.Second)
+		s.saveDiagnostic(ctx, offset, path, fmt.Sprintf("timeline-%d.csv", offset/time.Second), timelineDuration)
+	}
+}
+
+// saveDiagnostic fetches path at offset, unless the node is down then.
+func (s *supervisor) saveDiagnostic(ctx context.Context, offset time.Duration, path, suffix string, extraTime time.Duration) {
+	if !s.host.waitUntil(ctx, offset) || !s.current.Load().isRunning() {
+		return
+	}
+	content, err := s.fetchDiagnostic(ctx, path, extraTime)
+	if err == nil {
+		err = s.writeDiagnostic(suffix, content)
+	}
+	if err != nil {
+		s.host.printProgress("%s: cannot save %s: %v", s.Name, suffix, err)
 	}
 }
 

@@ -47,6 +47,8 @@ type Options struct {
 	NodeExecutable, AttackExecutable string
 	// ProfiledNodes are the indexes of the nodes whose CPU and heap profiles are saved.
 	ProfiledNodes []int
+	// TimelineOffsets are the times from which the timeline of every node is saved.
+	TimelineOffsets []time.Duration
 	// Progress receives one line per event and per progressInterval.
 	Progress io.Writer
 }
@@ -248,6 +250,7 @@ func (h *host) executeScenario(ctx context.Context) error {
 		schedules.Go(func() { h.runActions(ctx, node.Index, node.listKeyActions()) })
 		schedules.Go(func() { h.runActions(ctx, node.Index, node.listAddressActions(ctx)) })
 		schedules.Go(func() { node.saveDiagnostics(ctx) })
+		schedules.Go(func() { node.saveTimelines(ctx) })
 	}
 	if h.plan.HostList[h.options.HostIndex].SendsAPILoad {
 		for _, apiLoad := range h.plan.APILoads {
