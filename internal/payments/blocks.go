@@ -88,6 +88,8 @@ type blockCache struct {
 	byHeight map[chain.Height]*orderedBlock
 	order    []chain.Height
 	size     int
+	// putCount counts the blocks that were ever added.
+	putCount int
 }
 
 func (c *blockCache) getBlock(height chain.Height) *orderedBlock {
@@ -112,6 +114,7 @@ func (c *blockCache) putBlock(block *orderedBlock) {
 		return
 	}
 	c.byHeight[height], c.order = block, append(c.order, height)
+	c.putCount++
 	for c.size += len(block.ids) + blockOverhead; c.size > cacheCapacity && len(c.order) > max(1, c.minBlockCount); c.order = c.order[1:] {
 		c.size -= len(c.byHeight[c.order[0]].ids) + blockOverhead
 		delete(c.byHeight, c.order[0])

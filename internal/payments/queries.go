@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -14,14 +13,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
-const (
-	// briefTimeout limits the wait for an executed block to be reported or indexed.
-	briefTimeout = 3 * time.Second
-	// recentBlockCount is the number of blocks that a look-up tries first, usually without a file read.
-	recentBlockCount = 64
-	// maxCandidateHeights is far above the number of 40-bit hash collisions that one id can have.
-	maxCandidateHeights = 64
-)
+// briefTimeout limits the wait for an executed block to be reported or indexed.
+const briefTimeout = 3 * time.Second
 
 var (
 	errIndexIncomplete      = &api.UnavailableError{Reason: api.ReasonCatchingUp}
@@ -56,28 +49,6 @@ func (s *Service) waitUntilIndexed(ctx context.Context, index *blockindex.Index,
 	return index.WaitUntilCovered(ctx, last, last)
 }
 
-// findTransfer returns the result of id, without its threshold, or a zero result if no stored block
-// up to through has it. It returns an *api.PrunedError if the index names a block that is lost.
-func (s *Service) findTransfer(id chain.Hash, through chain.Height, withInclusion bool) (api.Result, error) {
-	var searchErr error
-	recentHeight := through - min(through, recentBlockCount)
-	for _, searched := range [...]chain.HeightRange{{First: recentHeight + 1, Last: through}, {First: 1, Last: recentHeight}} {
-		heights, isComplete := s.transferIndex.FindHeights((*blockindex.Key)(&id), searched.First, searched.Last, maxCandidateHeights)
-		for _, height := range heights {
-			block, err := s.loadBlock(height)
-			if err != nil {
-				searchErr = err
-			} else if index := slices.Index(block.ids, id); index >= 0 {
-				return block.buildResult(uint32(index), withInclusion), nil
-			}
-		}
-		if !isComplete {
-			searchErr = errIndexIncomplete
-		}
-	}
-	return api.Result{}, searchErr
-}
-
 // LookupTransfer implements api.DataBackend.
 func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold chain.Percent, withInclusion bool) (api.Result, error) {
 	unavailable := s.report.Load().checkReadable()
@@ -91,8 +62,9 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 		return s.waitUntilIndexed(ctx, s.transferIndex, executedHeight)
 	})
 	searched := s.store.ListRanges().Clip(1, executedHeight)
-	result, err := s.findTransfer(id, executedHeight, withInclusion)
-	if result.Status != api.StatusFinal {
+	search := &transferSearch{id: id}
+	_ = s.findTransfers([]*transferSearch{search}, executedHeight, withInclusion, func() error { return nil }) // Only beginStep fails it.
+	if !search.isFound() {
 		notFound := fmt.Errorf("transfer %s: %w; the heights searched are %s", id, api.ErrNotFound, searched)
 		if gaps := s.store.ListGaps(); len(gaps) > 0 {
 			notFound = &api.PartialSearchError{Err: notFound, EarliestHeight: gaps[len(gaps)-1].Last + 1}
@@ -101,9 +73,9 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 			// Other nodes may have finalized later blocks.
 			notFound = &api.UnavailableError{Reason: api.ReasonNoQuorum}
 		}
-		return api.Result{}, cmp.Or(unavailable, waitErr, err, notFound)
+		return api.Result{}, cmp.Or(unavailable, waitErr, search.err, notFound)
 	}
-	current := s.report.Load()
+	result, current := search.result, s.report.Load()
 	result.Threshold = current.heights.GetThreshold(result.Height)
 	if result.Threshold < threshold {
 		if result.Height <= current.lostHeight {

@@ -116,3 +116,34 @@ func TestStartRemovesTheFilesOfNonces(t *testing.T) {
 		}
 	}
 }
+
+// A client resends the transfers of a node that has fallen behind. Other nodes have ordered them, in more blocks than their cache holds.
+func TestResendLoadsEachBlockOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blockCount, blockSize, resentPerBlock = 4, cacheCapacity / 2, 16
+		node := newStartedNode(t)
+		var resent []transfer.Transfer
+		for block := range blockCount {
+			transfers := make([]transfer.Transfer, blockSize)
+			for index := range transfers {
+				transfers[index] = pooltest.NewTransfer(1+index%(testAccounts-1), 0, 1, uint64(block*blockSize+index))
+			}
+			node.appendTransfers(transfers...)
+			resent = append(resent, transfers[:resentPerBlock]...)
+		}
+		resent = append(resent, resent[0])
+		node.finalizeEmptyBlocks(cacheCapacity / blockOverhead)
+		synctest.Wait()
+		previousCount := node.loadedBlocks.putCount
+		pending := node.submitTransfers(33, resent...)
+		for range resent {
+			result := pending.expectResult(api.StatusFinal, "")
+			if checkInclusion(t, result); result.ID != resent[result.RequestIndex].ComputeID(node.network.ChainID) {
+				t.Fatalf("the result of request index %d has the id %s of another transfer", result.RequestIndex, result.ID)
+			}
+		}
+		if count := node.loadedBlocks.putCount - previousCount; count == 0 || count > blockCount {
+			t.Errorf("the node loaded %d blocks for %d transfers, expected 1 to %d", count, len(resent), blockCount)
+		}
+	})
+}
