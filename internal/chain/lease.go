@@ -10,8 +10,6 @@ import (
 const (
 	// MaxBlockLeaseRequests limits the lease requests in one block.
 	MaxBlockLeaseRequests = 64
-	// MaxLeaseCredits is the number of eras that one validator's requests can end early in succession.
-	MaxLeaseCredits = 12
 	// MinLeaseRequestSize is the smallest size of an encoded LeaseRequest.
 	MinLeaseRequestSize = 2 + 1 + len(HomeID{}) + len(LeaseToken{}) + 1 + len(Signature{})
 )
@@ -32,8 +30,6 @@ type Lease struct {
 	Token    LeaseToken
 	// MaxRules is the highest rules version that the process implements.
 	MaxRules RulesVersion
-	// SpentCredits counts the early era ends that the validator has caused and not regained.
-	SpentCredits uint8
 }
 
 // IsWildcard reports whether no request of the validator has been granted.
@@ -107,7 +103,7 @@ func appendLeases(buffer []byte, leases []Lease) []byte {
 	for index := range leases {
 		lease := &leases[index]
 		buffer = append(append(binary.AppendUvarint(buffer, uint64(lease.FirstEra)), lease.Home[:]...), lease.Token[:]...)
-		buffer = append(binary.AppendUvarint(buffer, uint64(lease.MaxRules)), lease.SpentCredits)
+		buffer = binary.AppendUvarint(buffer, uint64(lease.MaxRules))
 	}
 	return buffer
 }
@@ -119,7 +115,7 @@ func readLeases(reader *codec.Reader, count int) []Lease {
 		lease.FirstEra = Era(reader.ReadUvarint(math.MaxUint64))
 		reader.ReadInto(lease.Home[:])
 		reader.ReadInto(lease.Token[:])
-		lease.MaxRules, lease.SpentCredits = RulesVersion(reader.ReadUvarint(math.MaxUint32)), reader.ReadUint8()
+		lease.MaxRules = RulesVersion(reader.ReadUvarint(math.MaxUint32))
 	}
 	return leases
 }

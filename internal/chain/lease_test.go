@@ -17,7 +17,7 @@ func newLeaseRequest(validator chain.ValidatorIndex) *chain.LeaseRequest {
 func newVersion2Block() *chain.Block {
 	block := chaintest.NewCheckpoint().Block
 	block.Rules, block.Time, block.LeaseRequests = chain.RulesVersion2, testkit.StartTime, []*chain.LeaseRequest{newLeaseRequest(1), newLeaseRequest(3)}
-	block.NextLeases = []chain.Lease{{}, {FirstEra: 4, Home: chain.HomeID{0xaa}, Token: chain.LeaseToken{0xbb}, MaxRules: 3, SpentCredits: 1}, {}, {}}
+	block.NextLeases = []chain.Lease{{}, {FirstEra: 4, Home: chain.HomeID{0xaa}, Token: chain.LeaseToken{0xbb}, MaxRules: 3}, {}, {}}
 	return block.Seal()
 }
 

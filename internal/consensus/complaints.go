@@ -153,7 +153,7 @@ func (c *Core) listComplaints(round chain.Round) (complaints []chain.Complaint) 
 // too few reports. The wait also keeps the delays of that turn and of the era change from adding up.
 func (c *Core) isVerdictPending(parent *dag.Block) bool {
 	earlier := parent.GetAncestor(max(parent.Height, maxVerdictWaitBlocks) - maxVerdictWaitBlocks)
-	if earlier.Header != nil && earlier.Leases.AllowsEraEnd(earlier.Header.Round) {
+	if earlier.Header != nil && earlier.Leases.AllowsEraEnd(earlier.Header) {
 		return false
 	}
 	return slices.Index(c.leaders, c.config.Self) != 0 || c.awaitsLeaseRequests(parent) ||

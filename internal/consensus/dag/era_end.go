@@ -16,10 +16,10 @@ func (d *DAG) SetEraEnd(panorama *Panorama, header *chain.Block, endsEarly bool)
 	header.NextStandings, header.NextLeases, header.NextEpochHash, header.ActivatesNextRules = nil, nil, chain.Hash{}, false
 	parent := panorama.Majority
 	tally, endsEpoch := parent.Leases.AddRequests(header.LeaseRequests), len(header.Changes) != 0 && d.allowsChanges(header.Round)
-	if !endsEpoch && (!tally.AllowsEraEnd(header.Round) || (!endsEarly && header.Round < d.Network.Parameters.EraRounds)) {
+	if !endsEpoch && (!tally.AllowsEraEnd(header) || (!endsEarly && header.Round < d.Network.Parameters.EraRounds)) {
 		return nil, nil
 	}
-	header.NextStandings, header.NextLeases = d.computeNextStandings(parent, header), tally.ComputeNextLeases(header)
+	header.NextStandings, header.NextLeases = d.computeNextStandings(parent, header), tally.ComputeNextLeases()
 	nextValidators := d.Validators
 	if endsEpoch {
 		if nextEpoch, err = d.applyChanges(panorama, header); err != nil {

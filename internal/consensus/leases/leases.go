@@ -5,8 +5,8 @@ package leases
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
@@ -15,11 +15,9 @@ import (
 const (
 	// MinEraRounds is the first round whose block can end an era early.
 	MinEraRounds chain.Round = 16
-	// fastCreditCount is the number of a validator's credits that apply from MinEraRounds on. The others
-	// apply from a quarter of the era on, so hostile validators cannot turn them into a burst of era changes.
-	fastCreditCount = 3
-	// creditInterval is the number of blocks after which each validator regains one credit.
-	creditInterval chain.Height = 1 << 16
+	// MinEraDuration is the block time that an era lasts before requests can end it. It bounds both the wait for a
+	// grant and the rate of the era changes that hostile requests cause (journal/decisions/leases-in-blocks.md).
+	MinEraDuration = 2 * time.Second
 )
 
 var (
@@ -35,14 +33,11 @@ type Tally struct {
 	start   *chain.EraStart
 	// ordered is indexed by validator. It is nil while there are none.
 	ordered []*chain.LeaseRequest
-	weight  chain.Weight
-	// endRound is the lowest getEndRound of the ordered requests.
-	endRound chain.Round
 }
 
 // NewTally returns the tally of the era that begins at start, before its first block.
 func NewTally(network *chain.Network, start *chain.EraStart) *Tally {
-	return &Tally{network: network, start: start, endRound: math.MaxUint32}
+	return &Tally{network: network, start: start}
 }
 
 // IsEmpty reports whether no request is ordered.
@@ -106,51 +101,25 @@ func (t *Tally) AddRequests(requests []*chain.LeaseRequest) *Tally {
 	copy(next.ordered, t.ordered)
 	for _, request := range requests {
 		next.ordered[request.Validator] = request
-		next.weight += t.network.Validators.Weights[request.Validator]
-		next.endRound = min(next.endRound, t.getEndRound(&t.start.Leases[request.Validator]))
 	}
 	return &next
 }
 
-// exceedsOneSixth reports whether so much weight waits for a lease that the era ends without any credit.
-func (t *Tally) exceedsOneSixth() bool { return 6*t.weight > t.network.Validators.TotalWeight }
-
-// getEndRound returns the first round in which a request that replaces lease can end the era.
-func (t *Tally) getEndRound(lease *chain.Lease) chain.Round {
-	eraRounds := t.network.Parameters.EraRounds
-	switch {
-	case lease.SpentCredits < fastCreditCount:
-		return min(MinEraRounds, eraRounds)
-	case lease.SpentCredits < chain.MaxLeaseCredits:
-		return min(max(eraRounds/4, MinEraRounds), eraRounds)
-	}
-	return eraRounds
+// AllowsEraEnd reports whether block may be the last of its era. The tally includes that block.
+func (t *Tally) AllowsEraEnd(block *chain.Block) bool {
+	return block.Round >= t.network.Parameters.EraRounds ||
+		(!t.IsEmpty() && block.Round >= MinEraRounds && block.Time >= t.start.Commit.Time.Add(MinEraDuration))
 }
 
-// AllowsEraEnd reports whether a block of round may be the last of its era. The tally includes that block.
-func (t *Tally) AllowsEraEnd(round chain.Round) bool {
-	return round >= t.endRound || (round >= MinEraRounds && t.exceedsOneSixth()) || round >= t.network.Parameters.EraRounds
-}
-
-// ComputeNextLeases returns the leases of the next era. The tally includes last, the era's last block.
-func (t *Tally) ComputeNextLeases(last *chain.Block) []chain.Lease {
+// ComputeNextLeases returns the leases of the next era. The tally includes the era's last block.
+func (t *Tally) ComputeNextLeases() []chain.Lease {
 	if t.start.Rules < chain.RulesVersion2 {
 		return nil
 	}
-	spendsCredits := last.Round < t.network.Parameters.EraRounds && !t.exceedsOneSixth() && len(last.Changes) == 0
-	regainsCredit := last.Height/creditInterval > t.start.Commit.Height/creditInterval
 	leases := slices.Clone(t.start.Leases)
-	for index := range leases {
-		lease := &leases[index]
-		if request := t.FindRequest(chain.ValidatorIndex(index)); request != nil {
-			// A validator's first start is no restart.
-			if spendsCredits && !lease.IsWildcard() && lease.SpentCredits < chain.MaxLeaseCredits {
-				lease.SpentCredits++
-			}
-			lease.FirstEra, lease.Home, lease.Token, lease.MaxRules = t.start.Era+1, request.Home, request.Token, request.MaxRules
-		}
-		if regainsCredit && lease.SpentCredits > 0 {
-			lease.SpentCredits--
+	for index, request := range t.ordered {
+		if request != nil {
+			leases[index] = chain.Lease{FirstEra: t.start.Era + 1, Home: request.Home, Token: request.Token, MaxRules: request.MaxRules}
 		}
 	}
 	return leases

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -26,15 +27,15 @@ func listRequests(start *chain.EraStart, count int) (requests []*chain.LeaseRequ
 }
 
 // runEra orders requests in the first block, and returns the start of the next era and the number of rounds.
-func runEra(network *chain.Network, start *chain.EraStart, requests []*chain.LeaseRequest) (*chain.EraStart, chain.Round) {
-	tally, round := NewTally(network, start).AddRequests(requests), chain.Round(1)
-	for !tally.AllowsEraEnd(round) {
-		round++
+// The time of each block is roundDuration after its parent's.
+func runEra(network *chain.Network, start *chain.EraStart, requests []*chain.LeaseRequest, roundDuration time.Duration) (*chain.EraStart, chain.Round) {
+	tally, last := NewTally(network, start).AddRequests(requests), &chain.Block{Time: start.Commit.Time}
+	for !tally.AllowsEraEnd(last) {
+		last.Round, last.Time = last.Round+1, last.Time.Add(roundDuration)
 	}
-	last := &chain.Block{Round: round, Height: start.Commit.Height + chain.Height(round)}
 	next := *start
-	next.Era, next.Commit.Height, next.Leases = start.Era+1, last.Height, tally.ComputeNextLeases(last)
-	return &next, round
+	next.Era, next.Commit.Time, next.Leases = start.Era+1, last.Time, tally.ComputeNextLeases()
+	return &next, last.Round
 }
 
 func TestOnlyTheFirstMatchingRequestOfAnEraIsGranted(t *testing.T) {
@@ -50,7 +51,7 @@ func TestOnlyTheFirstMatchingRequestOfAnEraIsGranted(t *testing.T) {
 	if !slices.Equal(selected, requests[:2]) {
 		t.Fatalf("selected %+v, expected the first requests of validators 0 and 1", selected)
 	}
-	next, _ := runEra(network, start, selected)
+	next, _ := runEra(network, start, selected, time.Second)
 	if lease := next.Leases[0]; lease.FirstEra != 1 || lease.Token != requests[0].Token || !next.Leases[2].IsWildcard() {
 		t.Errorf("leases are %+v, expected grants for validators 0 and 1 only", next.Leases)
 	}
@@ -81,34 +82,27 @@ func TestSelectionKeepsToTheBlockLimitAndTheRulesVersion(t *testing.T) {
 	}
 }
 
-func TestCreditsLimitEarlyEraEndsOfUpToASixth(t *testing.T) {
+func TestRequestsEndEveryEraAtItsMinimumLength(t *testing.T) {
 	network := newNetwork(300)
-	// The first request spends no credit, and two credits return.
-	const fastCount, slowCount = fastCreditCount + 1, chain.MaxLeaseCredits - fastCreditCount + 2
-	for requesterCount, expected := range map[int][2]int{0: {}, 1: {fastCount, slowCount}, 50: {fastCount, slowCount}} {
-		start, counts := network.GetEraStart(nil), [2]int{}
-		for start.Commit.Height < 5*creditInterval/2 {
+	eraRounds := network.Parameters.EraRounds
+	for _, testCase := range []struct {
+		requesterCount int
+		roundDuration  time.Duration
+		expectedRound  chain.Round
+	}{
+		{0, time.Second, eraRounds},
+		{1, 25 * time.Millisecond, 80},
+		{1, 80 * time.Millisecond, 25},
+		{1, time.Second, MinEraRounds},
+		{1, 0, eraRounds},
+		{100, 25 * time.Millisecond, 80},
+	} {
+		start := network.GetEraStart(nil)
+		for range 50 {
 			var round chain.Round
-			start, round = runEra(network, start, listRequests(start, requesterCount))
-			if index := slices.Index([]chain.Round{MinEraRounds, 64}, round); index >= 0 {
-				counts[index]++
-			} else if round != network.Parameters.EraRounds {
-				t.Fatalf("era %d ended in round %d", start.Era-1, round)
+			if start, round = runEra(network, start, listRequests(start, testCase.requesterCount), testCase.roundDuration); round != testCase.expectedRound {
+				t.Fatalf("%+v: era %d ended in round %d", testCase, start.Era-1, round)
 			}
-		}
-		if counts != expected {
-			t.Errorf("%d requesters ended %v eras in rounds 16 and 64, expected %v", requesterCount, counts, expected)
-		}
-	}
-}
-
-func TestOverASixthEndsEveryEraEarlyAndSpendsNoCredit(t *testing.T) {
-	network := newNetwork(300)
-	start := network.GetEraStart(nil)
-	for range 2 * chain.MaxLeaseCredits {
-		var round chain.Round
-		if start, round = runEra(network, start, listRequests(start, 51)); round != MinEraRounds || start.Leases[0].SpentCredits != 0 {
-			t.Fatalf("era ended in round %d with lease %+v, expected round %d and no spent credit", round, start.Leases[0], MinEraRounds)
 		}
 	}
 }

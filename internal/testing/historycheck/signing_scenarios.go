@@ -11,15 +11,10 @@ import (
 
 // hideUnits makes v3 sign units that only v2 receives, after a backup of v3. The chain needs v2 or v3.
 func (c *Cluster) hideUnits(topology Topology) (holder, signer *Node) {
-	topology.HasProxies = true
+	// With these rounds, the signer's next lease request does not end the era before the units are revealed.
+	topology.HasProxies, topology.MinRound = true, "75ms"
 	c.startNetwork(topology)
 	holder, signer = c.nodes[2], c.nodes[3]
-	// Without credits, the signer's next lease request does not end the era before the units are revealed.
-	for range 3 {
-		killNodes(signer)
-		startNodes(signer)
-		c.waitUntilReady(30*time.Second, signer)
-	}
 	for count := len(c.validators); c.isQuorum(excludeNodes(c.validators[:count], holder, signer)); count-- {
 		killNodes(c.validators[count-1])
 	}
@@ -38,13 +33,14 @@ func (c *Cluster) hideUnits(topology Topology) (holder, signer *Node) {
 
 func (n *Node) isVoting() bool { return n.callMethod("GetStatus", Request{}).Response.IsVoting }
 
-// revealUnits resumes holder once signer votes, or has run for longer than a stall takes to be reported.
+// revealUnits resumes holder once the units of signer have ended the stall, or it has run for longer than a stall takes to be reported.
 func (c *Cluster) revealUnits(holder, signer *Node) {
+	getRound := func() int { return c.nodes[0].callMethod("GetStatus", Request{}).Response.Round }
+	stalledRound := getRound()
 	startNodes(signer)
-	waitUntil(10*time.Second, signer.isVoting)
-	time.Sleep(200 * time.Millisecond)
-	c.logStatuses()
+	waitUntil(10*time.Second, func() bool { return getRound() > stalledRound })
 	resumeNodes(holder)
+	c.logStatuses()
 }
 
 // banValidator confirms a backup of v3 as a move, which is a limit of copies in docs/threat-model.md.
@@ -59,6 +55,9 @@ func (c *Cluster) banValidator(topology Topology) {
 		requireSuccess(errors.New("v3 did not sign twice"))
 	}
 	signer.isBanned = true
+	killNodes(c.nodes...)
+	c.topology.MinRound = topology.MinRound
+	startNodes(c.nodes...)
 }
 
 func runRestoredBackup(c *Cluster) {

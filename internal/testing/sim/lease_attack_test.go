@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/leases"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -20,6 +21,8 @@ func testLeaseAttacks(t *testing.T, validatorCount int) {
 	scenario.Parameters.EraRounds, scenario.Parameters.SnapshotInterval, scenario.EraChanges = 2048, 1024, 0
 	restarts := [][]int{{hostileCount}, {hostileCount + 1}, {hostileCount + 2}, listIndexes(validatorCount-returningCount, returningCount)}
 	var lastLeases []chain.Lease
+	var lastEra chain.Era
+	var lastTime time.Duration
 	forwardCounts := make([]int, validatorCount)
 	scenario.script = func(r *run) {
 		r.dropsMessage = func(sender, _ *node, encoded []byte) bool {
@@ -40,6 +43,7 @@ func testLeaseAttacks(t *testing.T, validatorCount int) {
 		restartNext = func() {
 			if len(restarts) == 0 {
 				lastLeases = r.nodes[hostileCount].replica.GetCore().GetDAG().Start.Leases
+				lastEra, lastTime = r.frontier.era, r.now
 				return
 			}
 			indexes, startTime := restarts[0], r.now+time.Second
@@ -64,8 +68,11 @@ func testLeaseAttacks(t *testing.T, validatorCount int) {
 	if count, maxCount := slices.Max(forwardCounts), 2*int(result.Duration/time.Second+2); count == 0 || count > maxCount {
 		t.Errorf("an honest validator forwarded %d requests, expected 1 to %d", count, maxCount)
 	}
-	if lease := lastLeases[0]; lease.SpentCredits < 3 || lease.MaxRules <= chain.LatestRulesVersion {
-		t.Errorf("a hostile lease is %+v, expected granted requests that have spent the 3 credits for round 16", lease)
+	if maxEra := 1 + chain.Era(lastTime/leases.MinEraDuration); lastEra > maxEra {
+		t.Errorf("era %d had begun after %s, expected at most era %d", lastEra, lastTime, maxEra)
+	}
+	if lease := lastLeases[0]; lease.FirstEra < 4 || lease.MaxRules <= chain.LatestRulesVersion {
+		t.Errorf("a hostile lease is %+v, expected a hostile request that was granted in era 4 or later", lease)
 	}
 }
 

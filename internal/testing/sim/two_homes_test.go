@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -317,6 +318,40 @@ func TestStandbyVotesWithinTenSecondsOfTheHoldersFailure(t *testing.T) {
 					t.Error("expected at most 10 s")
 				}
 			})
+		}
+	}
+}
+
+// The two homes swap roles 20 times in eras of the default length. With the link delay, a round takes about 80 ms.
+func TestStandbyVotesWithinTenSecondsOfEveryFailure(t *testing.T) {
+	t.Parallel()
+	const failureCount = 20
+	for _, submitInterval := range []time.Duration{0, 200 * time.Millisecond} {
+		var delays []time.Duration
+		scenario := newTwoHomesScenario(t, 1, []chain.Weight{1, 1, 1, 1}, func(h *twoHomes) {
+			var failHolder func(holder, standby *node)
+			failHolder = func(holder, standby *node) {
+				h.runWhen(func() bool { return standby.isRunning() && standby.state == replica.StateObserving }, func() {
+					failedAt := h.now
+					holder.suspendNode()
+					h.runWhen(func() bool { return standby.state == replica.StateVoting }, func() {
+						holder.resumeNode()
+						if delays = append(delays, h.now-failedAt); len(delays) < failureCount {
+							failHolder(standby, holder)
+						}
+					})
+				})
+			}
+			h.addStep(0, h.startSecond(FaultRunStandby), func() { failHolder(h.first, h.second) })
+		})
+		scenario.Timing, scenario.SubmitInterval = consensus.GetDefaultTiming(), submitInterval
+		scenario.Parameters.EraRounds = chain.GetDefaultParameters().EraRounds
+		for index := range scenario.Nodes {
+			scenario.Nodes[index].Latency = 20 * time.Millisecond
+		}
+		runChecked(t, scenario)
+		if t.Logf("delays: %s", delays); len(delays) != failureCount || slices.Max(delays) > 10*time.Second {
+			t.Errorf("submit interval %s: expected %d delays of at most 10 s", submitInterval, failureCount)
 		}
 	}
 }
