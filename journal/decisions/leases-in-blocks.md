@@ -20,6 +20,33 @@ The chain must name one process per validator and era, cheaply enough that a res
 
 A build decodes the activation of a version that it lacks. It can therefore finish its last era, and say why it stops.
 
+## A minimum era length instead of credits
+
+Credits had a cliff. A key's fourth to twelfth restarts waited for round 64, and later ones for round 256: an estimated 20 s at 300 validators, against a target of 10 s for a standby.
+Rounds were also the wrong unit. In a burst or over long distances, 64 rounds take 15 s or more.
+
+Any request may now end an era that has lasted 16 rounds and 2 s of block time. The rule has no state, so the credit counter, its return and the exception for a sixth of the weight are gone.
+Honest first leaders advance the block time, and hostile ones can lead it by 1 s in total, so neither can move the limit by much.
+Safety does not depend on when an era ends: a grant still takes effect only after a checkpoint.
+
+The cost of a permanent flood, from `bulrush-sim latency --scenario slow-leaders --behaviors lease_flood --duration 30s --windows 3`, with 60 validators and seeds 1 and 2. Ranges cover the six windows, in ms:
+
+| rule | p50 | p90 | p99 | wait for the era's end |
+| --- | --- | --- | --- | --- |
+| No flood (`steady`) | 110 to 115 | 130 | 165 to 175 | |
+| Credits | 115 | 135 to 150 | 215 to 235, and 170 to 190 once they are spent | 16, 64 or 256 rounds |
+| 16 rounds alone | 120 | 170 to 185 | 230 to 250 | 16 rounds |
+| **16 rounds and 2 s** | 115 | 140 to 145 | 205 to 240 | at most 2 s or 16 rounds |
+| 16 rounds and 4 s | 115 | 135 to 140 | 180 to 210 | at most 4 s or 16 rounds |
+
+So a flood now costs for good what it cost for its first 20 s: about a third of the p99, and nothing at the median. A leader that stays just under the limit for complaints costs more.
+Over a sixth of the weight could hold the third row before, and no longer can. With 4 s, the goal of 3 s for a restart would be out of reach. 32 rounds without a time would take 10 s between continents.
+
+Two homes that swap roles 20 times, in simulated rounds of about 80 ms, vote 2.7 to 3.5 s after each failure, idle or under load.
+If the block time stands still, which takes wrong clocks at over a third of the weight, requests wait for `era_rounds`.
+
+`historycheck` had spent a key's credits to keep an era open while it revealed hidden units. It now uses slower rounds for that step, and reveals them as soon as the stall ends.
+
 ## Large blocks
 
 Batches counted each proposal as about 900 bytes, but at 300 validators a block with 64 requests and a table has 16 KB and 64 signatures.

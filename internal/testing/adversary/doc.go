@@ -67,7 +67,7 @@
 //   - mutated_units, bad_signatures, bad_catchup, padded_catchup: Sends invalid units and signatures, and invalid or
 //     padded catch-up data. Defense: Validation; disconnection with backoff.
 //   - lease_flood, lease_censor: Requests a lease in every era, to end eras early; neither orders nor forwards the
-//     requests of others. Defense: Credits limit early era ends; a request goes to several validators and to each
+//     requests of others. Defense: An era has a minimum length; a request goes to several validators and to each
 //     leader.
 //   - drop_transfers: Accepts transfers and drops them. Defense: Clients fail over; honest nodes offer transfers to
 //     every leader.
