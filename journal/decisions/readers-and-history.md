@@ -63,3 +63,6 @@ One run on loopback, with 800,000 transfers in 16,000 blocks and a validator tha
 A history of 2,048 entries from the archives of up to 1,500 and of 1,501 onward equaled that of a whole archive. Without the second, it failed with `pruned`.
 
 Left as it is: backfill from peers writes one file per response, 16 blocks each in that run, where a source's API gives about 1,100.
+
+The limit of all peers together was at first the chain's rate itself. Above about 7,000 transfers a second at 300 validators, an observer with one peer then got no more than the chain grew, and never closed a gap.
+In `TestObserversRateFollowsTheChain`, it got 18.5 MB in 3 s, including the full buckets, while the chain grew by 15. Both limits are now twice the chain's rate, so nothing changes below about 3,500 transfers a second.

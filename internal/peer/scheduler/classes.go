@@ -33,7 +33,7 @@ type limits struct {
 	networkBytesPerSecond int64
 	// A peer's rate is its share of bytesPerSecond, and at least minPeerBytesPerSecond.
 	minPeerBytesPerSecond int64
-	// followsChain raises the rate of the class to that of the chain, and that of each peer to chainRateFactor times as much.
+	// followsChain raises the rates of the class and of each peer to chainRateFactor times that of the chain.
 	followsChain bool
 	// A peer can save its rate for a second, or for longer up to minPeerBurstBytes.
 	minPeerBurstBytes int64

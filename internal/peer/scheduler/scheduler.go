@@ -82,8 +82,8 @@ type classState struct {
 	limits        *limits
 	bucket, spare tokenbucket.Bucket
 	peerRates     []int64
-	// chainRate is the argument of SetChainRate if limits.followsChain is set, and otherwise 0.
-	chainRate int64
+	// minRate applies to the class and to each peer. It follows SetChainRate if limits.followsChain is set, and is otherwise 0.
+	minRate int64
 	// queues has one entry for each peer that ever sent a request. The transport bounds the peer ids.
 	queues map[transport.PeerID]*peerQueue
 	// waiting lists the queues that are not empty.
@@ -129,7 +129,7 @@ func (s *Scheduler) SetWeights(weights []chain.Weight) {
 	for class := range s.classes {
 		state := &s.classes[class]
 		rate := state.limits.computeRate(len(weights))
-		state.bucket, state.peerRates = tokenbucket.New(max(rate, state.chainRate), rate/2), tokenbucket.DivideRate(rate, weights)
+		state.bucket, state.peerRates = tokenbucket.New(max(rate, state.minRate), rate/2), tokenbucket.DivideRate(rate, weights)
 		for peer, queue := range state.queues {
 			if int(peer) < len(weights) && state.payer == state {
 				*queue.bucket = state.newPeerBucket(peer)
@@ -144,8 +144,8 @@ func (s *Scheduler) SetChainRate(now time.Duration, bytesPerSecond int64) {
 	defer s.mutex.Unlock()
 	for class := range s.classes {
 		if state := &s.classes[class]; state.limits.followsChain {
-			state.chainRate = bytesPerSecond
-			state.bucket.SetRate(now, max(state.limits.computeRate(len(state.peerRates)), bytesPerSecond))
+			state.minRate = chainRateFactor * bytesPerSecond
+			state.bucket.SetRate(now, max(state.limits.computeRate(len(state.peerRates)), state.minRate))
 			for peer, queue := range state.queues {
 				queue.bucket.SetRate(now, state.getPeerRate(peer))
 			}
@@ -162,7 +162,7 @@ func (c *classState) getBasePeerRate(peer transport.PeerID) int64 {
 }
 
 func (c *classState) getPeerRate(peer transport.PeerID) int64 {
-	return max(c.getBasePeerRate(peer), chainRateFactor*c.chainRate)
+	return max(c.getBasePeerRate(peer), c.minRate)
 }
 
 func (c *classState) newPeerBucket(peer transport.PeerID) tokenbucket.Bucket {

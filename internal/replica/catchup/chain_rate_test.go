@@ -12,8 +12,8 @@ import (
 func TestObserversRateFollowsTheChain(t *testing.T) {
 	const blockCount, blockSize, blockTime, observer = 32, 500_000, 100 * time.Millisecond, 1000
 	const chainRate, idleRate = blockSize * int(time.Second/blockTime), 2 << 20
-	// The limit of all peers together does not bind in a small network.
-	for validatorCount, expectedRate := range map[int]int{4: 2 * chainRate, 128: chainRate} {
+	// With 128 validators, the limit of all peers together is below chainRate while the chain is idle.
+	for _, validatorCount := range []int{4, 128} {
 		source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, validatorCount, blockCount, blockSize)}, 1)
 		server, recorder := newRecordedServer(source)
 		var now time.Duration
@@ -33,7 +33,7 @@ func TestObserversRateFollowsTheChain(t *testing.T) {
 			testutil.RequireNoError(t, source.AppendUntil(height))
 			server.Advance(now)
 		}
-		requireRate(expectedRate)
+		requireRate(2 * chainRate)
 		for end := now + 2*peakRateDuration; now < end; now += blockTime {
 			server.Advance(now)
 		}
