@@ -38,6 +38,18 @@ func (w *workspace) applyChange(url, path, actions string) string {
 	return w.submitChange("governance submit %s --node %s", path, url)
 }
 
+// waitForEpoch waits until the node has applied a change that another node has reported.
+func (w *workspace) waitForEpoch(url string, epoch int) {
+	w.t.Helper()
+	waitUntil(w.t, func() error {
+		output, err := w.tryCommand("validators --node %s", url)
+		if err == nil && !strings.HasPrefix(output, fmt.Sprintf("epoch %d,", epoch)) {
+			return fmt.Errorf("%s lists %s, expected epoch %d", url, output, epoch)
+		}
+		return err
+	})
+}
+
 // waitForValidators waits until the node lists exactly the validators with names, each with a release and a block.
 func (w *workspace) waitForValidators(url string, names ...string) {
 	w.t.Helper()
@@ -80,6 +92,8 @@ func TestValidatorsKeysAndParametersChangeOnALiveChain(t *testing.T) {
 	w.runCommand("init --home joiner --genesis net/genesis.json --key joiner.key --api-address 127.0.0.1:%d --metrics-address 127.0.0.1:%d", w.basePort+21, w.basePort+22)
 	w.startNode("joiner")
 	w.applyChange(archiveURL, "add.json", "--add joiner.json")
+	// A node that is behind the archive accepts the change again, and the command then reports its one result.
+	w.waitForEpoch(nodes[0].APIURL, 1)
 	w.requireFailure("(replayed)", "governance submit add.json --node %s", nodes[0].APIURL)
 	w.waitForStatus(joinerURL, "voting", 0)
 
@@ -115,6 +129,7 @@ func TestValidatorsKeysAndParametersChangeOnALiveChain(t *testing.T) {
 		t.Errorf("the output has no result of the spend:\n%s", output)
 	}
 	w.requireFailure("%: applied at height", "governance submit remove.json --node %s", joinerURL)
+	w.waitForEpoch(archiveURL, 4)
 	late := w.requireTransfer(archiveURL, keyFile, recipient, 1)
 	w.waitForBalance(archiveURL, recipient, 5004)
 	requirePage(t, joinerURL, "<td>joiner</td>")
