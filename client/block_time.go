@@ -110,7 +110,8 @@ func (c *Client) queryChainClock() (clockReading, error) {
 func (c *Client) waitForRecentTime(ctx context.Context, target *node) (Timestamp, error) {
 	first, err := c.fetchBlockTime(ctx, target)
 	latest := first
-	for err == nil && latest <= first && !c.chainClock.agreesWithLocalClock(latest) {
+	// Leaked keys could prove any result for a transfer whose window begins in their epoch.
+	for err == nil && latest <= max(first, c.findOldestTrusted().StartTime.Add(c.chainClock.window)) && !c.chainClock.agreesWithLocalClock(latest) {
 		// A node without a quorum fails this call with the reason.
 		_, err = callMethod(ctx, target, service.GetAccount, &bulrushv1.GetAccountRequest{Address: Address{}.String(), WaitForNewBlocks: true})
 		if err = cmp.Or(err, waitForDuration(ctx, pageRetryDelay)); err == nil {

@@ -232,7 +232,7 @@ func (c *Client) verifySignatures(entries ...api.HistoryEntry) error {
 }
 
 // ErrFutureTime is wrapped by the error for a time that neither the chain nor this machine's clock has reached, or that follows a halt.
-var ErrFutureTime = errors.New("the time is in the future")
+var ErrFutureTime = errors.New("the chain has not reached that time")
 
 // FindLastHeight returns the last block with a time of at most instant, or 0 if the first one is later. It waits until a later
 // block proves that. It fails with ErrFutureTime, or for a time before the activation of rules version 2 on an upgraded chain.
@@ -250,8 +250,13 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 		if high = block.Commit.Height; block.Commit.Time > timestamp {
 			break
 		}
-		if instant.After(time.Now()) || c.getLatestNetwork().IsHaltedAt(high) {
+		if instant.After(time.Now()) {
 			return 0, fmt.Errorf("%w: block %d is the latest", ErrFutureTime, high)
+		}
+		if next, err := c.waitForNextEpoch(ctx, &block.Commit); err != nil {
+			return 0, err
+		} else if next.IsHalted {
+			return 0, fmt.Errorf("%w: governance has halted the chain after block %d", ErrFutureTime, high)
 		}
 	}
 	for low.Height+1 < high {

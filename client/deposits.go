@@ -119,12 +119,14 @@ func (r *depositReader) readHistories(ctx context.Context) ([]api.HistoryEntry, 
 	if r.isCurrent = err == nil && time.Since(end.Time.ToTime()) < archiveTimeout; err != nil || end.IsActivation {
 		return nil, 0, cmp.Or(err, ErrUnsupported) // The blocks before the activation have no counts.
 	}
+	// With leaked keys, a false count or entry in their epoch could hide a later deposit. The caller then filters blocks.
+	minStateHeight := r.findOldestTrusted().FindByHeight(r.next.Height).FirstHeight
 	histories := make([][]api.HistoryEntry, len(r.addresses))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxOpenProofGroupCount)
 	for index, address := range r.addresses {
 		reads.Go(func() error {
-			_, err := r.visitHistory(ctx, HistoryRange{Address: address, From: r.next.Height, To: end.Height}, func(entry *api.HistoryEntry) bool {
+			_, err := r.visitHistory(ctx, HistoryRange{Address: address, From: r.next.Height, To: end.Height}, minStateHeight, func(entry *api.HistoryEntry) bool {
 				histories[index] = append(histories[index], *entry)
 				return true
 			})

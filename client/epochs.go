@@ -30,6 +30,9 @@ var (
 	ErrThresholdUnreachable = membership.ErrThresholdUnreachable
 )
 
+// noNextPage is above every epoch.
+const noNextPage = Epoch(math.MaxUint32)
+
 // Anchor is the epoch from which a client's trust begins. Its text form is EPOCH:HASH:UNIX_SECONDS.
 type Anchor struct {
 	// Epoch is 0 for the genesis.
@@ -116,6 +119,24 @@ func (t *epochTracker) checkTrust() (Epoch, error) {
 // getLatestNetwork returns the latest known epoch, which covers every proved commit.
 func (c *Client) getLatestNetwork() *chain.Network { return c.epochs.history.GetLatest().Network }
 
+// findOldestTrusted returns the first epoch whose keys are still secret.
+func (c *Client) findOldestTrusted() *chain.Network {
+	return c.epochs.history.FindOldestTrusted(types.NewTimestamp(time.Now()))
+}
+
+// waitForNextEpoch returns the epoch of the block after commit. A node can prove an epoch's last block before it has the transition.
+func (c *Client) waitForNextEpoch(ctx context.Context, commit *Commit) (*chain.Network, error) {
+	for retryDelay := time.Duration(0); ; retryDelay = pageRetryDelay {
+		latest := c.getLatestNetwork()
+		if commit.Height < latest.FirstHeight || commit.NextEpochHash == (Hash{}) || commit.NextEpochHash == latest.GetEpochHash() {
+			return latest.FindByHeight(commit.Height + 1), nil
+		}
+		if err := cmp.Or(waitForDuration(ctx, retryDelay), c.confirmLatestEpoch(ctx)); err != nil {
+			return nil, fmt.Errorf("fetch the transition after block %d: %w", commit.Height, err)
+		}
+	}
+}
+
 // FetchLatestEpoch follows the changes of the validators and parameters that up to three nodes know. Other methods do so as needed.
 func (c *Client) FetchLatestEpoch(ctx context.Context) (*EpochInfo, error) {
 	if err := c.confirmLatestEpoch(ctx); err != nil {
@@ -129,35 +150,71 @@ func (c *Client) FetchLatestEpoch(ctx context.Context) (*EpochInfo, error) {
 }
 
 // confirmLatestEpoch follows the highest epoch of several nodes. One honest, current node disproves the branch of a retired quorum.
+// The nodes advance one page at a time, because the straggler timeout would otherwise end a long download in a retired epoch.
 func (c *Client) confirmLatestEpoch(ctx context.Context) error {
 	tracker := c.epochs
 	trustedEpoch, _ := tracker.checkTrust()
-	responses, err := collectResponses(ctx, c.Inspector, queryPolicy{count: confirmationCount}, nil, func(ctx context.Context, target *node) (bool, error) {
-		err := c.fetchTransitions(ctx, target, trustedEpoch+1)
-		if fork, found := errors.AsType[*membership.ForkError](err); found && fork.Epoch > tracker.history.GetAnchor().Epoch {
-			tracker.mutex.Lock()
-			defer tracker.mutex.Unlock()
-			tracker.forkErr = fmt.Errorf("the nodes follow different branches, so the client needs a later anchor: %s", fork.Error())
+	anchorEpoch := tracker.history.GetAnchor().Epoch
+	if c.getLatestNetwork().Epoch < anchorEpoch {
+		if _, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (bool, error) {
+			return true, c.fetchEpoch(ctx, target, anchorEpoch, 0)
+		}); err != nil {
+			return err
 		}
-		return true, err
-	})
-	if _, trustErr := tracker.checkTrust(); err == nil && (!errors.Is(trustErr, ErrAnchorExpired) || (tracker.isAnchorExplicit && len(responses) < 2)) {
-		return trustErr
-	} else if err == nil {
-		tracker.extendTrust(types.MaxTimestamp)
 	}
-	return err
+	nodeCount := confirmationCount
+	for firstEpoch := max(trustedEpoch, anchorEpoch) + 1; firstEpoch != noNextPage; {
+		pageContext, cancel := context.WithTimeout(ctx, DefaultTimeout)
+		pageStart := firstEpoch
+		nextEpochs, err := collectResponses(pageContext, c.Inspector, queryPolicy{count: confirmationCount}, nil, func(ctx context.Context, target *node) (Epoch, error) {
+			return c.compareTransitions(ctx, target, pageStart)
+		})
+		if cancel(); err != nil {
+			return err
+		}
+		firstEpoch, nodeCount = slices.Min(nextEpochs), min(nodeCount, len(nextEpochs))
+	}
+	if _, err := tracker.checkTrust(); !errors.Is(err, ErrAnchorExpired) || (tracker.isAnchorExplicit && nodeCount < 2) {
+		return err
+	}
+	tracker.extendTrust(types.MaxTimestamp)
+	return nil
+}
+
+// compareTransitions adds one page of the transitions of source after the anchor, and records a fork.
+// It returns the first epoch of the next page, or noNextPage unless the page is full, so that a node cannot delay the client with short ones.
+func (c *Client) compareTransitions(ctx context.Context, source *node, firstEpoch Epoch) (Epoch, error) {
+	response, err := callMethod(ctx, source, service.ListTransitions, &bulrushv1.ListTransitionsRequest{FirstEpoch: uint32(firstEpoch)})
+	if err != nil {
+		return 0, err
+	}
+	tracker, page := c.epochs, response.GetTransitions()
+	if anchorEpoch := tracker.history.GetAnchor().Epoch; Epoch(response.GetLatestEpoch()) < anchorEpoch {
+		return 0, fmt.Errorf("the node is in epoch %d, before the anchor's epoch %d", response.GetLatestEpoch(), anchorEpoch)
+	}
+	err = tracker.history.AddEncodedTransitions(firstEpoch, page)
+	if fork, found := errors.AsType[*membership.ForkError](err); found {
+		tracker.mutex.Lock()
+		defer tracker.mutex.Unlock()
+		tracker.forkErr = fmt.Errorf("the nodes follow different branches, so the client needs a later anchor: %s", fork.Error())
+	}
+	if len(slices.Concat(page...)) < api.TransitionPageBytes {
+		return noNextPage, err
+	}
+	return firstEpoch + Epoch(len(page)), err
 }
 
 // decodeCommitChain returns the unverified chain of message, once it has the transitions from source that its verification at threshold needs.
 func (c *Client) decodeCommitChain(ctx context.Context, source *node, message *bulrushv1.CommitChain, threshold Percent) (*api.CommitChain, error) {
 	_, err := c.epochs.checkTrust()
 	if errors.Is(err, ErrAnchorExpired) {
-		_, err, _ = c.epochs.queries.Do("", func() (any, error) {
-			ctx, cancel := context.WithTimeout(c.lifetime, DefaultTimeout)
-			defer cancel()
-			return nil, c.confirmLatestEpoch(ctx)
-		})
+		// The query outlives ctx, because other calls may wait for it.
+		select {
+		case response := <-c.epochs.queries.DoChan("", func() (any, error) { return nil, c.confirmLatestEpoch(c.lifetime) }):
+			err = response.Err
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoCertificate, err)

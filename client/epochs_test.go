@@ -192,15 +192,29 @@ func TestThresholdAboveATransitionIsAnError(t *testing.T) {
 	})
 }
 
+// lateTransitionBackend lacks the latest transition until readyAt, as does a node that has only a summit proof of the epoch's last block.
+type lateTransitionBackend struct {
+	*rpctest.Chain
+	readyAt time.Time
+}
+
+func (b lateTransitionBackend) GetHistory() *membership.History {
+	if time.Now().Before(b.readyAt) {
+		return membership.NewVerifierHistory(b.Network, membership.Anchor{}, nil)
+	}
+	return b.Chain.GetHistory()
+}
+
 func TestTimeAfterAHaltNeedsNoFurtherBlock(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
+	runCases(t, map[string]time.Duration{"second": time.Second, "hour": time.Hour}, func(t *testing.T, age time.Duration) {
 		ledger := buildChain(t, 1)
 		ledger.ApplyActions(t, membership.Action{Kind: membership.Halt})
-		time.Sleep(time.Hour)
-		client, _ := startClient(t, ledger, Config{}, nil)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		backend := lateTransitionBackend{ledger, time.Now().Add(2 * time.Second)}
+		time.Sleep(age)
+		client, _ := startClient(t, ledger, Config{}, backend)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		if _, err := client.FindLastHeight(ctx, time.Now().Add(-time.Minute)); !errors.Is(err, ErrFutureTime) {
+		if _, err := client.FindLastHeight(ctx, time.Now().Add(-age/60)); !errors.Is(err, ErrFutureTime) {
 			t.Errorf("the error is %v, expected ErrFutureTime", err)
 		}
 	})

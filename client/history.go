@@ -46,7 +46,7 @@ type HistoryRange struct {
 // Blocks from before the activation of rules version 2 have no entry counts, so each is downloaded.
 func (c *Client) StreamHistory(ctx context.Context, selected HistoryRange) iter.Seq2[HistoryEntry, error] {
 	return func(yield func(HistoryEntry, error) bool) {
-		_, err := c.visitHistory(ctx, selected, func(entry *api.HistoryEntry) bool { return yield(exportHistoryEntry(c.getLatestNetwork(), entry), nil) })
+		_, err := c.visitHistory(ctx, selected, 0, func(entry *api.HistoryEntry) bool { return yield(exportHistoryEntry(c.getLatestNetwork(), entry), nil) })
 		if err != nil && !errors.Is(err, errVisitStopped) {
 			yield(HistoryEntry{}, err)
 		}
@@ -60,7 +60,7 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)
 	}
 	selected := HistoryRange{Address: request.Address, From: request.From.Height, To: request.ToHeight}
-	page.FinalHeight, err = c.visitHistory(ctx, selected, func(entry *api.HistoryEntry) bool {
+	page.FinalHeight, err = c.visitHistory(ctx, selected, 0, func(entry *api.HistoryEntry) bool {
 		if len(page.Entries) == cmp.Or(request.Limit, api.DefaultHistoryLimit) {
 			page.Next = new(entry.Position)
 		} else if !entry.IsBefore(request.From) {
@@ -89,12 +89,15 @@ type historyReader struct {
 	visit  func(*api.HistoryEntry) bool
 	// progressTimer cancels the reader's context after Timeout without progress.
 	progressTimer *time.Timer
+	// minStateHeight is the lowest height of a state from which entries may be counted.
+	minStateHeight Height
 	// deferred holds the entries below From that NewestFirst visits last.
 	deferred []api.HistoryEntry
 }
 
 // visitHistory calls visit for each entry of selected, until it returns false, and returns the range's last height.
-func (c *Client) visitHistory(ctx context.Context, selected HistoryRange, visit func(*api.HistoryEntry) bool) (Height, error) {
+// It fails if it would count the entries from a state below minStateHeight.
+func (c *Client) visitHistory(ctx context.Context, selected HistoryRange, minStateHeight Height, visit func(*api.HistoryEntry) bool) (Height, error) {
 	selected.From, selected.Timeout = max(selected.From, 1), cmp.Or(selected.Timeout, DefaultTimeout)
 	timeoutErr := fmt.Errorf("no progress for %s: %w", selected.Timeout, context.DeadlineExceeded)
 	var end *accountproof.Account
@@ -113,7 +116,7 @@ func (c *Client) visitHistory(ctx context.Context, selected HistoryRange, visit 
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	reader := &historyReader{selected, c, visit, time.AfterFunc(selected.Timeout, func() { cancel(timeoutErr) }), nil}
+	reader := &historyReader{selected, c, visit, time.AfterFunc(selected.Timeout, func() { cancel(timeoutErr) }), minStateHeight, nil}
 	defer reader.progressTimer.Stop()
 	if err := reader.visitRange(ctx, end); err != nil {
 		return selected.To, fmt.Errorf("history from height %d to %d: %w", selected.From, selected.To, err)
@@ -145,7 +148,7 @@ func (r *historyReader) visitRange(ctx context.Context, end *accountproof.Accoun
 
 // advanceToCountedState visits the entries that are cached or have no count, and returns a state below the new From.
 func (r *historyReader) advanceToCountedState(ctx context.Context) (accountproof.Account, error) {
-	if cached := r.client.histories.findSegment(r.Address, r.From); cached != nil {
+	if cached := r.client.histories.findSegment(r.Address, r.From); cached != nil && cached.earlierHeight >= r.minStateHeight {
 		return cached.end, r.visitPrefix(cached.entries, cached.end.Height)
 	}
 	firstHeight := r.From
@@ -153,6 +156,9 @@ func (r *historyReader) advanceToCountedState(ctx context.Context) (accountproof
 		return accountproof.Account{Height: r.From - 1}, err
 	}
 	earlier, _, err := r.client.findEnclosingStates(ctx, r.Address, r.From-1, false)
+	if err == nil && earlier.Height < r.minStateHeight {
+		err = fmt.Errorf("the nearest provable state is at height %d, expected at least %d", earlier.Height, r.minStateHeight)
+	}
 	return earlier.Account, err
 }
 
@@ -205,7 +211,7 @@ func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accou
 	if err != nil {
 		return err
 	}
-	r.client.histories.addSegment(r.Address, &historySegment{firstHeight: max(r.From, earlier.Height+1), end: *later, entries: entries})
+	r.client.histories.addSegment(r.Address, &historySegment{earlierHeight: earlier.Height, firstHeight: max(r.From, earlier.Height+1), end: *later, entries: entries})
 	return r.visitEntries(r.clipEntries(entries))
 }
 

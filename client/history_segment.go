@@ -174,9 +174,10 @@ func (c *Client) verifyEntries(ctx context.Context, source *node, threshold Perc
 
 // historySegment has every entry of an account from firstHeight to the height of end. It is immutable.
 type historySegment struct {
-	firstHeight Height
-	end         accountproof.Account
-	entries     []api.HistoryEntry
+	// earlierHeight is that of the state from which the entries were counted.
+	earlierHeight, firstHeight Height
+	end                        accountproof.Account
+	entries                    []api.HistoryEntry
 }
 
 // historyCache holds the segment of each address that was verified last. The zero value is ready to use.

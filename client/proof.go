@@ -79,39 +79,48 @@ func verifyExpiry(received *proof.Expiry, history *membership.History, threshold
 // GetProof returns a verified proof of a final transfer and the threshold that it reaches.
 // It holds a certificate, so its file has version 1.
 func (c *Client) GetProof(ctx context.Context, id Hash, threshold Percent) (*Proof, Percent, error) {
-	return addThreshold(c.fetchProof(ctx, id, threshold, false))
+	return addThreshold(c.searchProof(ctx, id, threshold, false))
 }
 
 // GetSummitProof is GetProof, but prefers a summit proof, whose file has version 2. Nodes have one
 // for their latest blocks only, one round before the certificate.
 func (c *Client) GetSummitProof(ctx context.Context, id Hash, threshold Percent) (*Proof, Percent, error) {
-	return addThreshold(c.fetchProof(ctx, id, threshold, true))
+	return addThreshold(c.searchProof(ctx, id, threshold, true))
 }
 
-func (c *Client) fetchProof(ctx context.Context, id Hash, threshold Percent, acceptsSummit bool) (*Proof, error) {
+func (c *Client) searchProof(ctx context.Context, id Hash, threshold Percent, acceptsSummit bool) (*Proof, error) {
 	threshold, err := resolveThreshold(threshold)
 	if err != nil {
 		return nil, err
 	}
+	return searchTransfer(ctx, c, func(ctx context.Context, target *node) (*Proof, error) {
+		return c.fetchProof(ctx, target, id, threshold, acceptsSummit)
+	})
+}
+
+// fetchProof returns the verified proof of one node.
+func (c *Client) fetchProof(ctx context.Context, target *node, id Hash, threshold Percent, acceptsSummit bool) (*Proof, error) {
 	// Up to the network's threshold, no proof is too distant for one response.
 	request := &bulrushv1.GetProofRequest{Id: id.String(), ThresholdPercent: uint32(min(threshold, chain.NetworkThreshold)), AcceptSummitProof: acceptsSummit}
-	return searchTransfer(ctx, c, bindMethod(service.GetProof, request, func(ctx context.Context, target *node, response *bulrushv1.GetProofResponse) (*Proof, error) {
-		received, err := convert.DecodeHistoryEntry(response.GetEntry())
-		if received.ID = id; err != nil {
-			return nil, markMalformed(err)
-		}
-		commitChain, err := c.decodeCommitChain(ctx, target, response.GetCommitChain(), threshold)
-		if err == nil && threshold > chain.NetworkThreshold {
-			commitChain, err = c.fetchCommitChain(ctx, target, received.Height, threshold, acceptsSummit)
-		}
-		if err = cmp.Or(err, c.verifySignatures(received)); err != nil {
-			return nil, err
-		}
-		if received.Transfer == nil || (commitChain.Summit != nil && !acceptsSummit) {
-			return nil, fmt.Errorf("%w: the proof lacks its transfer, or is a summit proof that was not requested", ErrInvalid)
-		}
-		return verifyProof(&proof.Proof{Entry: received.Entry, Position: received.Position, Path: received.Path, Chain: *commitChain}, c.epochs.history, threshold)
-	}))
+	response, err := callMethod(ctx, target, service.GetProof, request)
+	if err != nil {
+		return nil, err
+	}
+	received, err := convert.DecodeHistoryEntry(response.GetEntry())
+	if received.ID = id; err != nil {
+		return nil, markMalformed(err)
+	}
+	commitChain, err := c.decodeCommitChain(ctx, target, response.GetCommitChain(), threshold)
+	if err == nil && threshold > chain.NetworkThreshold {
+		commitChain, err = c.fetchCommitChain(ctx, target, received.Height, threshold, acceptsSummit)
+	}
+	if err = cmp.Or(err, c.verifySignatures(received)); err != nil {
+		return nil, err
+	}
+	if received.Transfer == nil || (commitChain.Summit != nil && !acceptsSummit) {
+		return nil, fmt.Errorf("%w: the proof lacks its transfer, or is a summit proof that was not requested", ErrInvalid)
+	}
+	return verifyProof(&proof.Proof{Entry: received.Entry, Position: received.Position, Path: received.Path, Chain: *commitChain}, c.epochs.history, threshold)
 }
 
 // GetExpiryProof returns a verified proof that expired was not ordered, and the threshold that it reaches. It waits for the expiry.

@@ -36,7 +36,16 @@ func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent)
 		if claim.ID = id; err != nil || claim.Status != StatusFinal {
 			return Result{}, cmp.Or(markMalformed(err), errPending)
 		}
-		return c.proveResult(ctx, &claim, threshold, target)
+		result, err := c.proveResult(ctx, &claim, threshold, target)
+		if err != nil || c.skipProofs || claim.Height >= c.getLatestNetwork().FirstHeight {
+			return result, err
+		}
+		// Only the transfer's fields show that it is no later than the epoch of the block, whose keys may have leaked.
+		verified, err := c.fetchProof(ctx, target, id, threshold, true)
+		if err == nil && verified.Height != claim.Height {
+			err = fmt.Errorf("%w: the transfer is reported at the heights %d and %d", ErrInvalid, claim.Height, verified.Height)
+		}
+		return result, err
 	}))
 	if errors.Is(err, errPending) {
 		return exportResult(&api.Result{ID: id, Status: StatusUnknown, Reason: ReasonPending}, nil), nil

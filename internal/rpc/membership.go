@@ -9,13 +9,11 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
-
-// transitionPageBytes is the size at which a page of transitions ends.
-const transitionPageBytes = 512 << 10
 
 func (s *service) getLatestNetwork() *chain.Network {
 	return s.backend.GetHistory().GetLatest().Network
@@ -24,7 +22,7 @@ func (s *service) getLatestNetwork() *chain.Network {
 func (s *service) ListTransitions(_ context.Context, request *connect.Request[bulrushv1.ListTransitionsRequest]) (*connect.Response[bulrushv1.ListTransitionsResponse], error) {
 	// The epoch is read first, so that the page is not empty unless the request is above it.
 	response := &bulrushv1.ListTransitionsResponse{LatestEpoch: uint32(s.getLatestNetwork().Epoch)}
-	response.Transitions = s.backend.GetHistory().EncodeTransitions(chain.Epoch(request.Msg.GetFirstEpoch()), transitionPageBytes)
+	response.Transitions = s.backend.GetHistory().EncodeTransitions(chain.Epoch(request.Msg.GetFirstEpoch()), api.TransitionPageBytes)
 	return connect.NewResponse(response), nil
 }
 

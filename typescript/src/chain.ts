@@ -1,6 +1,6 @@
 // Fetches and caches proved commits, and derives the present from their times.
 import { equalBytes, requireCondition } from "./encoding.js";
-import { DEFAULT_THRESHOLD_PERCENT, type Network } from "./network.js";
+import { DEFAULT_THRESHOLD_PERCENT, findOldestTrusted, type Network } from "./network.js";
 import { type ApiNode, CONFIRMATION_COUNT, type NodeSet, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
 import { addTransitions, type CommitChain, ForkError, type ProvedCommit, UnknownEpochError, verifyCommitChain } from "./proof/epochs.js";
 
@@ -8,6 +8,8 @@ const MAX_CACHED_COMMIT_COUNT = 16_384;
 /** The time for which a node may wait for the proof of a height that some node has reported as final. */
 const PROOF_TIMEOUT_MS = 5000;
 const CLOCK_TIMEOUT_MS = 30_000;
+/** The least size of each page of transitions but the last. */
+const TRANSITION_PAGE_BYTES = 512 * 2 ** 10;
 /** A certified time is used for this part of the expiry window. */
 const MAX_AGE_FRACTION = 1 / 12;
 /** A certified time agrees with the local clock if they differ by less than this part of the window. */
@@ -69,18 +71,40 @@ export class ChainReader {
     if (transitions.length > 0 && nextEpoch <= latestEpoch) await this.#fetchTransitions(source, nextEpoch, signal);
   }
 
-  /** Retired validators could continue their epoch on a branch. One honest, current node disproves it, and all verification then ends. */
+  /**
+   * Retired validators could continue their epoch on a branch. One honest, current node disproves it, and all verification then ends.
+   * The nodes advance one page at a time, because the straggler timeout would otherwise end a long download in a retired epoch.
+   */
   async #confirmLatestEpoch(): Promise<void> {
-    const firstEpoch = this.#trustedEpochCount;
-    let fork: ForkError | undefined;
-    await this.nodeSet.queryNodes((node, signal) => this.#fetchTransitions(node, firstEpoch, signal).catch((error: unknown) => {
-      if (error instanceof ForkError) fork = error;
+    try {
+      for (let firstEpoch = this.#trustedEpochCount; firstEpoch < Infinity;) {
+        const pages = await this.nodeSet.queryNodes(async (node, signal) => (
+          { node, transitions: (await node.service.listTransitions({ firstEpoch }, { signal })).transitions }), { initialCount: CONFIRMATION_COUNT });
+        firstEpoch = await this.#addPages(firstEpoch, pages);
+      }
+    } catch (error) {
+      if (!(error instanceof ForkError)) this.#confirmation = undefined; // A fork stays.
       throw error;
-    }), { initialCount: CONFIRMATION_COUNT }).finally(() => {
-      if (fork) throw fork; // The failed confirmation stays.
-      this.#confirmation = undefined;
-    });
-    this.#confirmedAtMs = Date.now();
+    }
+    [this.#confirmation, this.#confirmedAtMs] = [undefined, Date.now()];
+  }
+
+  /** Returns the first epoch of the next page, or Infinity unless a page is full, so that a node cannot delay the client with short ones. */
+  async #addPages(firstEpoch: number, pages: { node: ApiNode; transitions: Uint8Array[] }[]): Promise<number> {
+    const [nextEpochs, errors] = [[] as number[], [] as unknown[]];
+    for (const { node, transitions } of pages) {
+      try {
+        await addTransitions(this.network, firstEpoch, transitions);
+        const isFull = transitions.reduce((byteCount, transition) => byteCount + transition.length, 0) >= TRANSITION_PAGE_BYTES;
+        nextEpochs.push(isFull ? firstEpoch + transitions.length : Infinity);
+      } catch (error) {
+        if (error instanceof ForkError) throw error;
+        this.nodeSet.recordFailure(node, error);
+        errors.push(error);
+      }
+    }
+    if (nextEpochs.length === 0) throw new AggregateError(errors, `no node gave valid transitions from epoch ${firstEpoch}: ${String(errors[0])}`);
+    return Math.min(...nextEpochs);
   }
 
   /** Returns the commit at height, which claimant has reported as final. */
@@ -130,7 +154,9 @@ export class ChainReader {
         const first = await fetchLatest();
         let latest = first;
         // In a stall, and at first after one, the time is old. A transfer that was signed with it would expire unordered.
-        while (latest.timeMs <= first.timeMs && !this.#agreesWithClock(latest)) {
+        // Leaked keys could prove any result for a transfer whose window begins in their epoch.
+        const getLastOldTimeMs = () => Math.max(first.timeMs, findOldestTrusted(this.network).startTimeMs + 1000 * this.network.windowSeconds);
+        while (latest.timeMs <= getLastOldTimeMs() && !this.#agreesWithClock(latest)) {
           await waitForDuration(RETRY_DELAY_MS, signal);
           latest = await fetchLatest();
         }

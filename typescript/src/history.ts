@@ -2,6 +2,7 @@
 import type { ChainReader } from "./chain.js";
 import { bytesToHex, equalBytes, parseHash, parseInteger, requireCondition } from "./encoding.js";
 import type { AccountProof, PositionedEntry } from "./generated/bulrush/v1/bulrush_pb.js";
+import { findEpoch, findOldestTrusted } from "./network.js";
 import type { ApiNode } from "./nodes.js";
 import { type AccountState, verifyAccountProof } from "./proof/account.js";
 import { type FinalResult, type Inclusion, verifyInclusion } from "./proof/outcome.js";
@@ -48,6 +49,9 @@ export class HistoryReader {
       if (!earlier) throw new Error(`the node has no entry count below height ${height}`);
       known = { state: await this.#verifyState(publicKey, earlier), entries: [] };
       requireCondition(known.state.height < height, `the state at height ${known.state.height} is not below ${height}`);
+      // With leaked keys, a false count or entry in their epoch could hide a later entry.
+      const minHeight = Math.min(findOldestTrusted(this.chain.network).firstHeight, findEpoch(this.chain.network, height).firstHeight);
+      if (known.state.height < minHeight) throw new Error(`the nearest provable state is at height ${known.state.height}, expected at least ${minHeight}`);
     }
     const entries = [...known.entries, ...await this.#fetchEntries(publicKey, known.state, later)].filter((entry) => entry.height >= height);
     return { state: later.height > known.state.height ? later : known.state, entries };

@@ -121,6 +121,11 @@ export function findEpoch(network: Network, height: number): Epoch {
   return network.epochs.findLast((epoch) => epoch.firstHeight <= height)!;
 }
 
+/** Returns the first known epoch that has not ended over a trust period ago. The keys of earlier ones may have leaked. */
+export function findOldestTrusted(network: Network): Epoch {
+  return network.epochs.findLast((epoch) => Date.now() - epoch.startTimeMs > network.trustPeriodMs) ?? network.epochs[0];
+}
+
 export function parseThreshold(value: unknown): number {
   const percent = parseInteger("the threshold", value ?? DEFAULT_THRESHOLD_PERCENT);
   requireCondition(percent >= 1 && percent <= MAX_THRESHOLD_PERCENT, `the threshold is ${percent}%, expected 1 to ${MAX_THRESHOLD_PERCENT}`);

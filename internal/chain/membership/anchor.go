@@ -14,11 +14,23 @@ var ErrAnchorExpired = errors.New("the anchor has expired")
 // CheckTrustPeriod returns an error that wraps ErrAnchorExpired if validators that were current at confirmedAt may, at the
 // time now, have been retired for so long that they no longer guard their keys. A quorum of those keys could continue its epoch.
 func (h *History) CheckTrustPeriod(confirmedAt, now chain.Timestamp) error {
-	period := time.Duration(h.GetGenesis().Parameters.GetTrustPeriodSeconds()) * time.Second
-	if now > confirmedAt.Add(period) {
+	if period := h.getTrustPeriod(); now > confirmedAt.Add(period) {
 		return fmt.Errorf("%w: it was last confirmed at %s, and the trust period is %s", ErrAnchorExpired, FormatSeconds(confirmedAt.ToSeconds()), period)
 	}
 	return nil
+}
+
+// FindOldestTrusted returns the first known epoch that has not ended over a trust period before now. The keys of earlier ones may have leaked.
+func (h *History) FindOldestTrusted(now chain.Timestamp) *chain.Network {
+	network := h.GetLatest().Network
+	for network.Epoch > 0 && now <= network.StartTime.Add(h.getTrustPeriod()) {
+		network = network.Previous
+	}
+	return network
+}
+
+func (h *History) getTrustPeriod() time.Duration {
+	return time.Duration(h.GetGenesis().Parameters.GetTrustPeriodSeconds()) * time.Second
 }
 
 // CheckThreshold returns an error that wraps ErrThresholdUnreachable if no block of epoch can be final at threshold.

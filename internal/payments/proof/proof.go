@@ -45,6 +45,8 @@ func (p *Proof) Verify(history *membership.History, minimumThreshold chain.Perce
 		if err := VerifyWindow(history.GetGenesis(), GetFirstCommit(&p.Chain), p.Transfer); err != nil {
 			return 0, err
 		}
+	} else if latest := history.GetLatest().Network; p.Height < latest.FirstHeight {
+		return 0, fmt.Errorf("%w: the proof of height %d precedes epoch %d, so it needs the transfer's fields; fetch it again", chain.ErrInvalid, p.Height, latest.Epoch)
 	}
 	return VerifyCommitChain(history, &p.Chain, minimumThreshold)
 }

@@ -16,6 +16,8 @@ const (
 	MaxHistoryLimit = 1000
 	// MaxAccountQueryCount limits the addresses of one FindAccounts call.
 	MaxAccountQueryCount = 256
+	// TransitionPageBytes is the least size of each page of transitions but the last.
+	TransitionPageBytes = 512 << 10
 )
 
 // Account is the state of one address after the block at Height.

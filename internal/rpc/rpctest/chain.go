@@ -246,7 +246,7 @@ func (c *Chain) appendBlockWith(header *chain.Block, entries []api.Entry) {
 // storeBlock requires the mutex.
 func (c *Chain) storeBlock(header *chain.Block, commit chain.Commit, entries []api.Entry, tree *transfer.Tree, seal *transfer.Seal) {
 	c.blocks = append(c.blocks, &storedBlock{
-		Block: api.Block{Commit: commit, Header: header.AppendHeader(nil), Threshold: Threshold, Entries: entries}, tree: tree, seal: seal,
+		Block: api.Block{Commit: commit, Header: header.AppendHeader(nil), Era: header.Era, Threshold: Threshold, Entries: entries}, tree: tree, seal: seal,
 		getCertificate: sync.OnceValue(func() *chain.Certificate { return c.Certify(commit, ValidatorCount-1) }),
 	})
 	close(c.changed)

@@ -126,6 +126,8 @@ export function verifyAccountProof(commit: Commit, publicKey: Uint8Array, proof:
     requireCondition(kind >= Kind.current && kind <= Kind.activation, `the account proof has the kind ${kind}, expected 1 to 3`);
     const roots = kind === Kind.snapshot ? undefined : readRoots(reader, commit);
     const base = readSummary(reader, (kind === Kind.current ? roots?.base : roots?.activation) ?? commit.snapshotRoot);
+    // The transitions limit the commits of a retired set, so its keys cannot prove a later state.
+    requireCondition(base.height <= commit.height && base.timeMs <= commit.timeMs, `the state at height ${base.height} is later than its commit`);
     const [levels, { height, timeMs }] = roots && kind === Kind.current ? [roots.levels, commit] : [[], base];
     let index: number;
     if (reader.readBool()) {

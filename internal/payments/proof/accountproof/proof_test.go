@@ -241,7 +241,7 @@ func TestLeavesOfEveryShapeMatchTheChunkHash(t *testing.T) {
 		for _, number := range []int{0, count / 3, count * 9 / 10, count - 1} {
 			encoded, err := state.ProveSnapshot(getAddress(number))
 			testutil.RequireNoError(t, err)
-			account, err := accountproof.Verify(&chain.Commit{SnapshotRoot: state.ComputeHash()}, getAddress(number), encoded)
+			account, err := accountproof.Verify(&chain.Commit{Height: state.Height, Time: state.Time, SnapshotRoot: state.ComputeHash()}, getAddress(number), encoded)
 			if err != nil || account.Balance != uint64(number) {
 				t.Fatalf("account %d of %d is %+v with error %v", number, count, account, err)
 			}

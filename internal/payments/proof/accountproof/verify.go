@@ -92,6 +92,10 @@ func (r proofReader) verifyAccount(commit *chain.Commit, address chain.PublicKey
 	if base.ComputeHash() != baseRoot || base.ChunkSize == 0 {
 		r.Failf("the summary of the state at height %d does not match its root", base.Height)
 	}
+	// The transitions limit the commits of a retired set, so its keys cannot prove a later state.
+	if base.Height > commit.Height || base.Time > commit.Time {
+		r.Failf("the state at height %d with the time %d ms is later than the commit", base.Height, base.Time)
+	}
 	if r.Err() != nil {
 		return Account{}
 	}
