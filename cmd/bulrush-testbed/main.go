@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
-	root.AddCommand(newRunCommand(), newPlanCommand(), newPrepareCommand(), newCheckCommand(), newAttackCommand())
+	root.AddCommand(newRunCommand(), newPlanCommand(), newPrepareCommand(), newCheckCommand(), newTimelineCommand(), newAttackCommand())
 	return root
 }
 
@@ -81,6 +81,16 @@ func newCheckCommand() *cobra.Command {
 	addCacheFlag(command, &cacheDirectory)
 	command.RunE = func(command *cobra.Command, directories []string) error {
 		return runner.CheckRecords(directories, cacheDirectory, cmp.Or(*outputDirectory, directories[0]), command.OutOrStdout())
+	}
+	return command
+}
+
+func newTimelineCommand() *cobra.Command {
+	command := &cobra.Command{Use: "timeline DIR", Short: "Show where the time went in a run with --timeline", Args: cobra.ExactArgs(1)}
+	var cacheDirectory string
+	addCacheFlag(command, &cacheDirectory)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return runner.WriteTimeline(arguments[0], cacheDirectory, command.OutOrStdout())
 	}
 	return command
 }

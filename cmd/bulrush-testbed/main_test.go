@@ -146,7 +146,10 @@ faults:
   - {kind: restore_disk, group: faulty, backup_at: 7s, at: 10s, duration: 200ms}
   - {kind: wipe, group: faulty, at: 13s, duration: 200ms}
 `)
-	f.requireSuccess(f.buildRunCommand())
+	f.requireSuccess(f.buildRunCommand("--timeline", "0s"))
+	if table, err := f.buildCommand("timeline", "out").CombinedOutput(); !f.loadProbe.WasBusy() && (err != nil || !strings.Contains(string(table), "slowest 1%")) {
+		t.Errorf("timeline: %v; expected a table, got %s", err, table)
+	}
 	if counts, expected := fmt.Sprint(f.countFaults()), "map[partition:1 pause:1 restart:1 restore_disk:1 slow_link:1 wipe:1]"; counts != expected {
 		t.Errorf("the faults that took effect are %s, expected %s", counts, expected)
 	}

@@ -62,6 +62,7 @@ type Host struct {
 	ChainID   chain.Hash
 
 	// The runner supplies these.
+	Start   time.Time `json:",omitzero"`
 	Events  []Event
 	Usage   []Usage
 	Attacks []Attack

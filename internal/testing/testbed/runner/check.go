@@ -27,27 +27,7 @@ func CheckLocalRun(options Options) error {
 // CheckRecords merges the records in or below directories, saves the report in
 // outputDirectory and prints its summary. It returns an error if the report has violations.
 func CheckRecords(directories []string, cacheDirectory, outputDirectory string, summary io.Writer) error {
-	definition, err := findDefinition(directories)
-	if err != nil {
-		return err
-	}
-	plan, err := definition.BuildPlan()
-	if err != nil {
-		return err
-	}
-	addresses := layout{definition, plan}
-	if err := addresses.validateLayout(); err != nil {
-		return err
-	}
-	accounts, err := PrepareAccounts(plan, cacheDirectory)
-	if err != nil {
-		return err
-	}
-	run, _, err := addresses.buildRun(accounts)
-	if err != nil {
-		return err
-	}
-	hosts, err := record.LoadAll(directories...)
+	run, hosts, err := loadRun(directories, cacheDirectory)
 	if err != nil {
 		return err
 	}
@@ -60,4 +40,30 @@ func CheckRecords(directories []string, cacheDirectory, outputDirectory string, 
 		return fmt.Errorf("the report in %s lists %d violations", outputDirectory, count)
 	}
 	return nil
+}
+
+// loadRun returns the run and the records in or below directories.
+func loadRun(directories []string, cacheDirectory string) (*record.Run, []*record.Host, error) {
+	definition, err := findDefinition(directories)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := definition.BuildPlan()
+	if err != nil {
+		return nil, nil, err
+	}
+	addresses := layout{definition, plan}
+	if err := addresses.validateLayout(); err != nil {
+		return nil, nil, err
+	}
+	accounts, err := PrepareAccounts(plan, cacheDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	run, _, err := addresses.buildRun(accounts)
+	if err != nil {
+		return nil, nil, err
+	}
+	hosts, err := record.LoadAll(directories...)
+	return run, hosts, err
 }

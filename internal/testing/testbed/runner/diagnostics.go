@@ -19,7 +19,6 @@ const (
 	diagnosticsDirectory = "nodes"
 	fetchTimeout         = 10 * time.Second
 	maxDiagnosticSize    = 16 << 20
-	timelineDuration     = 25 * time.Second
 	maxProfileDuration   = 30 * time.Second
 	// The saved logs of one host have at most these sizes in total.
 	distributedLogBudget = 256 << 10
@@ -66,14 +65,6 @@ func (s *supervisor) saveDiagnostics(ctx context.Context) {
 	s.saveDiagnostic(ctx, plan.Duration, "/metrics", "end.prom", 0)
 	if isProfiled {
 		s.saveDiagnostic(ctx, 0, "/metrics/peers", "peers.prom", 0)
-	}
-}
-
-// saveTimelines saves what the node does for timelineDuration from each of the requested offsets.
-func (s *supervisor) saveTimelines(ctx context.Context) {
-	for _, offset := range s.host.options.TimelineOffsets {
-		path := fmt.Sprintf("/debug/timeline?seconds=%d", timelineDuration/time.Second)
-		s.saveDiagnostic(ctx, offset, path, fmt.Sprintf("timeline-%d.csv", offset/time.Second), timelineDuration)
 	}
 }
 

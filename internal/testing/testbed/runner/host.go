@@ -178,6 +178,7 @@ func (h *host) setStartTime(startTime time.Time) {
 	// Adding to the current time gives a monotonic reading, which clock adjustments do not affect.
 	h.run.Start = time.Now().Add(time.Until(startTime))
 	h.startTime.Store(&h.run.Start)
+	h.recorder.Update(func(recorded *record.Host) { recorded.Start = startTime.UTC() })
 }
 
 // getOffset returns the time since the start time, or a time before every fault while that is unknown.
