@@ -63,7 +63,8 @@ type Server struct {
 
 // NewServer returns an idle server.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config, responder: newResponder(config.Store, config.Executor)}
+	chainRate := chainRateMeter{appendedBytes: config.Store.GetAppendedBytes()}
+	return &Server{config: config, responder: newResponder(config.Store, config.Executor), chainRate: chainRate}
 }
 
 // HandleMessage takes one request. Call Advance afterwards.
