@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -42,6 +43,17 @@ func TestOneNodeCannotInventOrHideAnAccount(t *testing.T) {
 		lying.getService = func() bulrushv1connect.BulrushServiceClient { return changes }
 		if exists, err := client.HasAccounts(t.Context(), []Address{getTestAddress(0), {1}}); err != nil || !isChanged || !slices.Equal(exists, []bool{true, false}) {
 			t.Errorf("the result is %v with error %v and isChanged %t, expected [true false]", exists, err, isChanged)
+		}
+	})
+}
+
+func TestSilentNodeDoesNotDelayAHexRecipient(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChain(t, 2)
+		client, _ := startClient(t, ledger, Config{}, waitingBackend{ledger}, nil)
+		expected, start := getTestAddress(0), time.Now()
+		if address, err := client.ResolveRecipient(t.Context(), expected.String()); address != expected || err != nil || time.Since(start) > time.Second {
+			t.Errorf("the recipient is %s with error %v after %s, expected %s within 1s", address, err, time.Since(start), expected)
 		}
 	})
 }

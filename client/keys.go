@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
@@ -39,7 +40,7 @@ func parseAddress(chainID, predecessorChainID Hash, text string) (address Addres
 }
 
 // ResolveRecipient parses an address that a person has entered, and refuses every change of one character.
-// A Bech32m address needs no query. For 64 hex digits, it checks with GetAccount that the account exists.
+// A Bech32m address needs no query. For 64 hex digits, it checks with HasAccounts that the account exists.
 func (c *Client) ResolveRecipient(ctx context.Context, text string) (Address, error) {
 	address, isHex, err := parseAddress(c.network.ChainID, c.network.PredecessorChainID, text)
 	if err == nil {
@@ -48,15 +49,14 @@ func (c *Client) ResolveRecipient(ctx context.Context, text string) (Address, er
 	if err != nil || !isHex {
 		return address, err
 	}
-	account, err := c.GetAccount(ctx, address)
-	if err != nil && !account.Exists {
+	switch exists, err := c.HasAccounts(ctx, []Address{address}); {
+	case slices.Contains(exists, true):
+		return address, nil
+	case err != nil:
 		return Address{}, fmt.Errorf("check that %s has an account: %w", address, err)
 	}
-	if !account.Exists {
-		return Address{}, fmt.Errorf("%s has no account: %w; ask the recipient for the address that starts with %s1",
-			address, ErrUnknownRecipient, types.DeriveAddressPrefix(c.network.ChainID))
-	}
-	return address, nil
+	return Address{}, fmt.Errorf("%s has no account: %w; ask the recipient for the address that starts with %s1",
+		address, ErrUnknownRecipient, types.DeriveAddressPrefix(c.network.ChainID))
 }
 
 func validateRecipient(address Address) error {
