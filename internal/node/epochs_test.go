@@ -9,17 +9,24 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/cli/devnet"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
+
+// governedWindowSeconds keeps every transfer valid for the whole test.
+const governedWindowSeconds = 3600
 
 // governedNetwork has four validators and an observer, which run in this process.
 type governedNetwork struct {
@@ -37,7 +44,7 @@ func createGovernedNetwork(t *testing.T) *governedNetwork {
 	testutil.RequireNoError(t, err)
 	g := &governedNetwork{T: t, running: make([]atomic.Pointer[node], nodeCount), governanceKey: keys.Generate(), operatorKey: keys.Generate()}
 	parameters := chain.GetDefaultParameters()
-	parameters.ChurnPercent, parameters.ChurnPeriodSeconds = 100, 1
+	parameters.ChurnPercent, parameters.ChurnPeriodSeconds, parameters.ExpiryWindowSeconds = 100, 1, governedWindowSeconds
 	document := genesis.New("test", parameters, nil, genesis.AccountsSummary{})
 	document.Governance = membership.Governance{Threshold: 1, Keys: []chain.PublicKey{g.governanceKey.GetPublicKey()}}
 	for index := range nodeCount {
@@ -131,4 +138,45 @@ func TestNodesFollowAnAdditionARotationAndARemoval(t *testing.T) {
 		return g.running[3].Load().GetStatus().FinalizedHeight > height+4
 	})
 	g.nodes[0].waitForMetricsPage(t, "/metrics/peers", http.StatusOK, `validator="joiner"`)
+}
+
+// forwardFilter drops the transfers that a node forwards.
+type forwardFilter struct{ transport.Transport }
+
+func (f forwardFilter) Send(peer transport.PeerID, lane transport.Lane, message []byte) {
+	if message[0] != wire.KindForward {
+		f.Transport.Send(peer, lane, message)
+	}
+}
+
+func TestAcceptedTransferOutlivesAChangeOfTheRole(t *testing.T) {
+	t.Parallel()
+	g := createGovernedNetwork(t)
+	joiner, payer := g.nodes[4], g.nodes[0].key
+	joiner.hooks.WrapTransport = func(inner transport.Transport) transport.Transport {
+		if g.running[4].Load() == nil {
+			return forwardFilter{inner}
+		}
+		return inner
+	}
+	for _, created := range g.nodes {
+		created.startNode(t)
+	}
+	g.waitForRole(0, payer, "voting")
+	g.waitForRole(4, joiner.key, "observing")
+	observer := g.running[4].Load()
+	payment := transfer.Transfer{Sender: payer.GetPublicKey(), Recipient: joiner.key.GetPublicKey(), Amount: 5000, MaxFee: 1, ExpiresAt: uint64(time.Now().Unix()) + governedWindowSeconds/2}
+	payment.Sign(observer.home.Network.ChainID, payer)
+	testutil.WaitUntil(t, testTimeout, "the observer accepts the transfer", func() bool { return len(observer.payments.ReadmitTransfers([]transfer.Transfer{payment})) == 0 })
+
+	addition := membership.Action{Kind: membership.AddValidator, Name: "joiner", Key: joiner.key.GetPublicKey(), Weight: 1, Address: g.addresses[4]}
+	g.applyChange(&membership.Change{Actions: []membership.Action{addition}}, g.governanceKey)
+	g.waitForRole(4, joiner.key, "voting")
+	if pending := observer.payments.ListPendingTransfers(); len(pending) != 1 {
+		t.Fatalf("the observer ended with %d pending transfers, expected 1", len(pending))
+	}
+	testutil.WaitUntil(t, testTimeout, "the transfer is applied", func() bool {
+		account, err := g.running[0].Load().ledger.GetAccount(payment.Recipient)
+		return err == nil && account.Balance == payment.Amount
+	})
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/payments"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
@@ -122,8 +123,8 @@ type node struct {
 	closers  []func() error
 }
 
-// runUntilError is Run without the repair of a damaged ledger.
-func runUntilError(ctx context.Context, options Options) (err error) {
+// runUntilError is one opening of the stores. It takes the pending transfers of the last opening, and leaves its own.
+func runUntilError(ctx context.Context, options Options, pendingTransfers *[]transfer.Transfer) (err error) {
 	// Any user may make the first start.
 	if _, err := os.Stat(filepath.Join(options.Home, home.BlocksDirectory)); err == nil || options.rebuild != nil {
 		if err := home.CheckOwner(options.Home, os.Geteuid()); err != nil {
@@ -157,6 +158,8 @@ func runUntilError(ctx context.Context, options Options) (err error) {
 		}
 		return err
 	}
+	n.services = append(n.services, func(ctx context.Context) error { n.readmitTransfers(ctx, pendingTransfers); return nil })
+	defer func() { *pendingTransfers = append(*pendingTransfers, n.payments.ListPendingTransfers()...) }()
 	n.mesh.Start()
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, runService := range n.services {

@@ -13,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
@@ -24,15 +25,18 @@ const (
 	scrubStepBytes    = 512 << 10
 	scrubStepInterval = 250 * time.Millisecond
 	scrubPassInterval = time.Hour
+	// readmissionInterval is the time between two attempts of readmitTransfers.
+	readmissionInterval = 100 * time.Millisecond
 )
 
 // Run runs the node until ctx ends, and then returns nil after a clean shutdown. Any other result is the cause
 // of a failed start or a fatal error. A node whose ledger is damaged starts again without it, and so rebuilds it.
-// So does one whose key has joined or left the validator set, in its new role.
+// So does one whose key has joined or left the validator set, in its new role. Both keep the transfers that they have accepted.
 func Run(ctx context.Context, options Options) error {
 	var rebuildTime time.Time
+	var pendingTransfers []transfer.Transfer
 	for {
-		err := runUntilError(ctx, options)
+		err := runUntilError(ctx, options, &pendingTransfers)
 		if errors.Is(err, replica.ErrRoleChanged) && options.rebuild == nil {
 			// An order to take a lease over was for the old key.
 			options.TakesOver = false
@@ -49,6 +53,18 @@ func Run(ctx context.Context, options Options) error {
 		}
 		if repairErr := repairLedger(options, err); repairErr != nil {
 			return errors.Join(err, repairErr)
+		}
+	}
+}
+
+// readmitTransfers moves transfers into the pool once the node takes any, unless they have been ordered or have expired.
+func (n *node) readmitTransfers(ctx context.Context, transfers *[]transfer.Transfer) {
+	for len(*transfers) != 0 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(readmissionInterval):
+			*transfers = n.payments.ReadmitTransfers(*transfers)
 		}
 	}
 }

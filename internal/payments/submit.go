@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -49,6 +50,20 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		search.deliverResults(ctx, settledIndexes)
 	}
 	s.waiters.armSubmission(ctx, owner, request.Timeout-time.Since(start))
+}
+
+// ListPendingTransfers returns the transfers of the pool, also after Close.
+func (s *Service) ListPendingTransfers() []transfer.Transfer { return s.pool.ListTransfers() }
+
+// ReadmitTransfers offers transfers that an earlier Service has accepted. It returns those that a later call may admit.
+func (s *Service) ReadmitTransfers(transfers []transfer.Transfer) (remaining []transfer.Transfer) {
+	current := s.report.Load()
+	for index, decision := range s.pool.Admit(mempool.Submission{Transfers: transfers, RefusalReason: cmp.Or(current.getUnavailableReason(), current.refusalReason)}) {
+		if decision.Verdict == mempool.VerdictRefused && decision.Reason.IsRetryable() {
+			remaining = append(remaining, transfers[index])
+		}
+	}
+	return remaining
 }
 
 // buildAttemptResult returns a result with the status refused or unknown.

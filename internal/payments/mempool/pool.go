@@ -151,6 +151,17 @@ func (p *Pool) Contains(id chain.Hash) (isQueued bool, executedHeight chain.Heig
 	return p.entries[id] != nil, p.executedHeight
 }
 
+// ListTransfers returns the queued transfers in the order of admission. It is safe for concurrent use.
+func (p *Pool) ListTransfers() []transfer.Transfer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	transfers := make([]transfer.Transfer, len(p.queue))
+	for index, queued := range p.queue {
+		transfers[index] = queued.Transfer
+	}
+	return transfers
+}
+
 // GetStats returns the current Stats. It is safe for concurrent use.
 func (p *Pool) GetStats() Stats {
 	p.mutex.Lock()
