@@ -35,6 +35,25 @@ func (c *Core) isAheadOfClock(proposal *dag.Unit) bool {
 		!c.validators.ExceedsOneThird(c.sumSupportingWeight(block))
 }
 
+// findVoteHolder returns the next leader, which collects the votes for this round's proposal, if the node's own clock
+// keeps it from confirming. The node then polls that leader. If a quorum needed it to wait for a timeout instead, each
+// round would lengthen the next timeout. A hostile leader cannot cause the polls, since the parent must be ahead too.
+func (c *Core) findVoteHolder() (holder chain.ValidatorIndex, found bool) {
+	if !slices.ContainsFunc(c.proposals[c.round], func(proposal *dag.Unit) bool {
+		return c.isAheadOfClock(proposal) && proposal.Vote.Parent.Time > c.config.Host.GetWallTime().Add(MaxClockLead)
+	}) {
+		return 0, false
+	}
+	holder, found = c.FindFirstLeader(c.round + 1)
+	return holder, found && holder != c.config.Self
+}
+
+func (c *Core) beginVotePolls() {
+	if _, awaitsVotes := c.findVoteHolder(); awaitsVotes {
+		c.beginPolls()
+	}
+}
+
 // sumSupportingWeight returns the weight of the validators, equivocators aside, whose latest unit votes for block or a descendant.
 func (c *Core) sumSupportingWeight(block *dag.Block) (weight chain.Weight) {
 	for index, validatorWeight := range c.validators.Weights {

@@ -99,7 +99,9 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 	units := c.config.Peers.units
 	// After one timeout the proposal is usually still in transit, or the next leader's will show what is missing.
 	mustPoll := c.hasBackupFailed() || (c.hasTimedOut() && c.isCollecting()) || c.hasSparseLinks()
-	if !mustPoll {
+	voteHolder, awaitsVotes := c.findVoteHolder()
+	pollsVoteHolder := awaitsVotes && !mustPoll && len(blocked) == 0 && !c.isBehind
+	if mustPoll = mustPoll || awaitsVotes; !mustPoll {
 		c.pollAt, c.pollInterval = 0, 0
 	}
 	// The offers bring the same units. A request for them would make the volunteers collect endorsements too.
@@ -118,7 +120,7 @@ func (c *Core) requestUnits(blocked []*admission.Pending) time.Duration {
 	isHolder := c.markHolders(blocked)
 	due, deadline := units.TakeDueRequests(c.now, func(_ singleKey, peer transport.PeerID) requester.Rank {
 		validator := chain.ValidatorIndex(peer)
-		if c.now < c.peers[peer].unitResponseDeadline && c.config.Peers.awaitsUnits(validator, true) {
+		if (c.now < c.peers[peer].unitResponseDeadline && c.config.Peers.awaitsUnits(validator, true)) || (pollsVoteHolder && validator != voteHolder) {
 			return requester.RankExcluded
 		}
 		return c.rankPeer(validator, isHolder[peer])

@@ -114,6 +114,7 @@ func (c *Core) noteRoundProgress(unit *dag.Unit) {
 		if body.Round >= c.certifiedRound && c.proposals[body.Round][0].Creator != unit.Creator {
 			c.pacemaker.RecordCompetingProposals()
 		}
+		c.beginVotePolls()
 	}
 	// The unit that ends an own bundle may complete the checkpoint, which its receivers then hold.
 	if unit.Creator == c.config.Self && unit.Finalized.IsLastOfEra() {
@@ -159,6 +160,7 @@ func (c *Core) enterRound(round chain.Round) {
 	)
 	c.sendToFirstLeader()
 	c.beginSparseRound()
+	c.beginVotePolls()
 }
 
 // advanceRound takes one step and reports whether another may follow.

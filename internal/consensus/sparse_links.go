@@ -23,7 +23,7 @@ func (c *Core) acceptsUnsolicitedUnits() bool { return c.isCollecting() || c.has
 
 // computePollInterval returns the pause after a response.
 func (c *Core) computePollInterval() time.Duration {
-	if c.hasSparseLinks() && !c.isStalled() {
+	if _, awaitsVotes := c.findVoteHolder(); (c.hasSparseLinks() || awaitsVotes) && !c.isStalled() {
 		limit := max(maxSparsePollInterval, time.Duration(c.validators.Len())*sparsePollIntervalPerValidator)
 		return min(max(2*c.pollInterval, limit/4), limit)
 	}
@@ -33,6 +33,8 @@ func (c *Core) computePollInterval() time.Duration {
 // beginSparseRound starts the polls of a new round.
 func (c *Core) beginSparseRound() {
 	if c.hasSparseLinks() {
-		c.pollAt, c.pollInterval, c.fetchAt = 0, 0, c.now
+		c.beginPolls()
 	}
 }
+
+func (c *Core) beginPolls() { c.pollAt, c.pollInterval, c.fetchAt = 0, 0, c.now }

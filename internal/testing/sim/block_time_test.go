@@ -64,6 +64,19 @@ func TestWrongClocksNeverStopFinality(t *testing.T) {
 	}
 }
 
+func TestBareQuorumWithASlowClockKeepsItsRounds(t *testing.T) {
+	t.Parallel()
+	scenario := newLongEraScenario(10)
+	scenario.Parameters.EraRounds, scenario.MinDuration = 64, 17*time.Second
+	scenario.Nodes[0].ClockError = -time.Minute
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: listIndexes(7, 3), Start: 2 * time.Second, Duration: 15 * time.Second}}
+	result := runChecked(t, scenario)
+	requireFault(t, result, FaultKill)
+	if interval := result.Duration / time.Duration(result.Height); interval > 150*time.Millisecond || result.LongestGap > time.Second {
+		t.Errorf("a block took %s on average and %s at most, expected up to 150ms and 1s", interval, result.LongestGap)
+	}
+}
+
 // Honest witnesses and backup proposals cite the rejected proposal, which must not make it acceptable to a late validator.
 func TestHostileLeadersCannotAdvanceTheTime(t *testing.T) {
 	testutil.RequireLongTests(t)
