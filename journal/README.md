@@ -162,6 +162,8 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [One node made a valid transfer end as `invalid_signature`](bugs/disproved-refusals.md)
 - [`TestLatency` crashed under the race detector](bugs/due-timers-in-synctest.md)
 - [Silent nodes and short timeouts defeated the client's windows](bugs/overloaded-client-windows.md)
+- [One slow clock in a bare quorum made every round longer than the last](bugs/slow-clock-in-a-bare-quorum.md)
+- [A change of a node's role dropped the transfers that it had accepted](bugs/role-change-dropped-the-pool.md)
 - [A restored archive sometimes catches up slowly](bugs/restored-archive-catches-up-slowly.md)
 - [`refused` beside `final` in one response](bugs/duplicates-in-a-request.md)
 - [A payload was taken for a frame of the block store](bugs/embedded-frames.md)

@@ -154,6 +154,11 @@ func (k *Checker) isStopping(call *Call) bool {
 	})
 }
 
+// isChangingRole reports whether call has ended because the node's own key joined or left the validator set.
+func (k *Checker) isChangingRole(call *Call) bool {
+	return k.hasEvent(call.Node, "role_change", call.End-time.Second, call.End+5*time.Second) && strings.Contains(call.Response.Message, "shutting down")
+}
+
 // observeFinality records that the response of call reported height final at threshold.
 func (k *Checker) observeFinality(call *Call, height uint64, threshold int) {
 	if height == 0 || !k.expect(threshold >= 1 && threshold <= maxThreshold, "threshold-range", call, "threshold is %d", threshold) {
@@ -169,7 +174,8 @@ func (k *Checker) observeFinality(call *Call, height uint64, threshold int) {
 	}
 	if isNew && (call.Tag == "final" || k.expect(height <= k.lastBlock, "P1-lost-height", call, "height %d is above the chain's last height %d", height, k.lastBlock)) && height <= k.lastBlock {
 		k.expect(k.blocks[height].BlockTimeMs <= k.getWallTimeMs(call.End)+maxClockLeadMs, "time-ahead-of-clock", call, "height %d has the time %d", height, k.blocks[height].BlockTimeMs)
-		weight, total := k.sumReachableWeight(call.Node, k.firstProposalTime[height], call.End), k.getTotalWeight()
+		// A certificate of a later epoch also proves the block, so every later set counts.
+		weight, total := k.findGreatestShare(k.listSets()[min(getCommitEpoch(k.blocks[height].Commit), len(k.LaterSets)):], call.Node, k.firstProposalTime[height], call.End)
 		if k.expect(3*weight > 2*total, "P8-minority-finalizes", call, "height %d is final with reachable weight %d of %d", height, weight, total) && !k.allowsEvidence() {
 			k.expect(threshold <= 100*(3*weight-total)/(3*total), "P4-threshold-above-weight", call, "height %d has threshold %d with reachable weight %d of %d", height, threshold, weight, total)
 		}
@@ -266,7 +272,7 @@ func (k *Checker) checkCall(call *Call) {
 		return
 	}
 	k.checkCounts["calls:"+call.Method]++
-	if !call.isSuccess() && k.isStopping(call) {
+	if !call.isSuccess() && (k.isStopping(call) || k.isChangingRole(call)) {
 		return
 	}
 	if !call.isSuccess() && response.Code != "resource_exhausted" {

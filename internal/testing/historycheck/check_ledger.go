@@ -86,6 +86,8 @@ func (k *Checker) checkCommit(block, parent *Block) {
 	k.expect(getCommitHeight(block.Commit) == block.Height && hex.EncodeToString(block.Commit[8:40]) == block.Hash && bytes.Equal(block.Commit[72:104], computeOutcomeRoot(block.Entries)) &&
 		block.Receipt == Receipt{getCommitTimeMs(block.Commit), k.Fee} && (parent == nil || bytes.Equal(block.Commit[40:72], computeHash(0x08, parent.Commit))),
 		"P3-commit-chain", nil, "commit of height %d does not match its block or parent", block.Height)
+	k.expect(k.findSet(block.Commit) != nil && (parent == nil || getCommitEpoch(block.Commit)-getCommitEpoch(parent.Commit) <= int(block.Era-parent.Era)),
+		"P3-epoch", nil, "height %d has the epoch %d, which no change began at the end of an era", block.Height, getCommitEpoch(block.Commit))
 	if parent != nil {
 		k.expect(block.Era == parent.Era+1 || (block.Era == parent.Era && block.Round >= parent.Round), "era-order", nil, "height %d has era %d round %d after era %d round %d", block.Height, block.Era, block.Round, parent.Era, parent.Round)
 		k.expect(block.BlockTimeMs >= parent.BlockTimeMs && bytes.Compare(getSealEnd(block.Commit), getSealEnd(parent.Commit)) >= 0, "time-order", nil, "height %d has an earlier time or seal than its parent", block.Height)

@@ -15,7 +15,7 @@ func (k *Checker) allowsEvidence() bool {
 }
 
 // sumReachableWeight returns an upper bound of the weight that can sign a unit after from which reaches node before to.
-func (k *Checker) sumReachableWeight(node int, from, to time.Duration) (weight int) {
+func (k *Checker) sumReachableWeight(set ValidatorSet, node int, from, to time.Duration) (weight int) {
 	var running uint64
 	blocked := make([]uint64, len(k.Nodes))
 	for _, event := range k.Events {
@@ -45,7 +45,7 @@ func (k *Checker) sumReachableWeight(node int, from, to time.Duration) (weight i
 	for index := 0; index < len(reached); index++ {
 		validator := k.getValidatorIndex(reached[index])
 		if validator >= 0 && !isCounted[validator] {
-			weight, isCounted[validator] = weight+k.Nodes[validator].Weight, true
+			weight, isCounted[validator] = weight+set[validator].Weight, true
 		}
 		for source := range k.Nodes {
 			if (index == 0 || validator >= 0) && running>>source&1 == 1 && blocked[source]>>reached[index]&1 == 0 && !slices.Contains(reached, source) {
@@ -56,9 +56,22 @@ func (k *Checker) sumReachableWeight(node int, from, to time.Duration) (weight i
 	return weight
 }
 
+// findGreatestShare returns the result of sumReachableWeight, and the total weight, for the set in which their ratio is greatest.
+func (k *Checker) findGreatestShare(sets []ValidatorSet, node int, from, to time.Duration) (weight, total int) {
+	for _, set := range sets {
+		if setWeight, setTotal := k.sumReachableWeight(set, node, from, to), set.getTotalWeight(); setWeight*total >= weight*setTotal {
+			weight, total = setWeight, setTotal
+		}
+		if weight == total {
+			break
+		}
+	}
+	return weight, total
+}
+
 func (k *Checker) checkMinority(call *Call, limit time.Duration, rule string) {
-	weight := k.sumReachableWeight(call.Node, call.Start-limit, call.End)
-	k.expect(3*weight > 2*k.getTotalWeight() || k.hasEvent(call.Node, "resume", call.Start-limit, call.End), rule, call, "reachable weight has been %d of %d for %s; state %s %s", weight, k.getTotalWeight(), limit, call.Response.State, call.Response.Reason)
+	weight, total := k.findGreatestShare(k.listSets(), call.Node, call.Start-limit, call.End)
+	k.expect(3*weight > 2*total || k.hasEvent(call.Node, "resume", call.Start-limit, call.End), rule, call, "reachable weight has been %d of %d for %s; state %s %s", weight, total, limit, call.Response.State, call.Response.Reason)
 }
 
 func (k *Checker) checkEvents() {

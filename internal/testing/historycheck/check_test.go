@@ -114,6 +114,10 @@ func buildPaymentRecord() *Record {
 	return record
 }
 
+func setEpoch(block *Block, epoch uint32) {
+	block.Commit = binary.BigEndian.AppendUint32(block.Commit, epoch)
+}
+
 func TestCheckerRejectsWrongHistories(t *testing.T) {
 	if rules := checkRecord(buildPaymentRecord()).listFailedRules(); len(rules) != 0 {
 		t.Fatalf("the unmodified history violates %v", rules)
@@ -128,6 +132,12 @@ func TestCheckerRejectsWrongHistories(t *testing.T) {
 		"time-ahead-of-clock":     func(r *Record) { r.StartTime = r.StartTime.Add(-time.Minute) },
 		"P3-status-height-falls":  func(r *Record) { r.Calls[3].Response.FinalizedHeight = 0 },
 		"P7-two-signers":          func(r *Record) { r.Calls[4].Response.State = "voting" },
+		"P3-epoch":                func(r *Record) { setEpoch(&r.Calls[1].Response.Blocks[0], 1) },
+		"P4-threshold-above-weight": func(r *Record) {
+			setEpoch(&r.Calls[1].Response.Blocks[0], 1)
+			r.Nodes = slices.Insert(r.Nodes, 1, NodeSpec{Name: "absent", Weight: 1})
+			r.Events, r.LaterSets = r.Events[:1], []ValidatorSet{{{Weight: 3}, {Weight: 1}}}
+		},
 		// A second home adds no weight.
 		"P8-minority-finalizes": func(r *Record) { r.Nodes = append(r.Nodes, NodeSpec{Name: "absent", Weight: 1}) },
 	} {

@@ -55,16 +55,35 @@ type Record struct {
 	Nodes                    []NodeSpec
 	Balances                 map[string]uint64
 	Events                   []Event
-	Calls                    []*Call `json:"-"`
+	// LaterSets has the validators of the epochs from 1 on, as the scenario has proposed them.
+	LaterSets []ValidatorSet `json:",omitempty"`
+	Calls     []*Call        `json:"-"`
 
 	verifiedSignatures map[string]bool
 }
 
-func (r *Record) getTotalWeight() (total int) {
-	for _, node := range r.Nodes {
-		total += node.Weight
+// ValidatorSet is indexed by validator, as are the first nodes of a record. A vacant index has no weight.
+type ValidatorSet []NodeSpec
+
+func (s ValidatorSet) getTotalWeight() (total int) {
+	for _, validator := range s {
+		total += validator.Weight
 	}
 	return total
+}
+
+// listSets returns the validators of each epoch.
+func (r *Record) listSets() []ValidatorSet {
+	first := slices.DeleteFunc(slices.Clone(r.Nodes), func(spec NodeSpec) bool { return spec.Weight == 0 })
+	return append([]ValidatorSet{first}, r.LaterSets...)
+}
+
+// findSet returns the validators that sign commit, or nil if the scenario has proposed no such epoch.
+func (r *Record) findSet(commit []byte) ValidatorSet {
+	if epoch := getCommitEpoch(commit); epoch <= len(r.LaterSets) {
+		return r.listSets()[epoch]
+	}
+	return nil
 }
 
 // getValidatorIndex returns the index of the validator whose key node has, or -1 for an observer.
@@ -77,13 +96,6 @@ func (r *Record) getWallTimeMs(at time.Duration) uint64 {
 	return uint64(r.StartTime.Add(at).UnixMilli())
 }
 
-func (r *Record) countValidators() (count int) {
-	for _, node := range r.Nodes {
-		count += min(node.Weight, 1)
-	}
-	return count
-}
-
 // Topology is the configuration of one network.
 type Topology struct {
 	Nodes                                        []NodeSpec
@@ -93,6 +105,8 @@ type Topology struct {
 	Fee, ExpiryWindowSeconds   uint64
 	HasLoopDevices, HasProxies bool
 	Latency                    time.Duration
+	// HasGovernance adds a governance key and operator keys, and lifts the churn limit.
+	HasGovernance bool
 }
 
 type Cluster struct {
@@ -106,6 +120,8 @@ type Cluster struct {
 	load        *Load
 	recordMutex sync.Mutex
 	record      Record
+	// wrongClockNodes get clock steps among the random faults.
+	wrongClockNodes []*Node
 }
 
 type Node struct {
@@ -113,7 +129,7 @@ type Node struct {
 	cluster                                     *Cluster
 	index, peerPort                             int
 	keyFile, logFile, mountPoint, home          string
-	apiAddress                                  string
+	apiAddress, operatorKeyFile                 string
 	client                                      *http.Client
 	process                                     *Process
 	isBanned, isPaused, hasLostState, hasBackup bool
@@ -193,6 +209,9 @@ func (c *Cluster) createNetwork(topology Topology) {
 		"--era-rounds", fmt.Sprint(cmp.Or(topology.EraRounds, 256)), "--snapshot-interval", fmt.Sprint(cmp.Or(topology.SnapshotInterval, 1024)),
 		"--max-payload-bytes", fmt.Sprint(cmp.Or(topology.MaxPayloadBytes, 655360)), "--allow-heavy-validator",
 		"--transfer-fee", fmt.Sprint(c.record.Fee), "--expiry-window-seconds", fmt.Sprint(c.record.ExpiryWindowSeconds)}
+	if topology.HasGovernance {
+		arguments = append(arguments, "--governance-key", c.generateKey(c.getPath("keys", "governance.key")), "--churn-percent", "100", "--churn-period-seconds", "1")
+	}
 	var descriptions []string
 	for index, spec := range topology.Nodes {
 		spec.Threshold = cmp.Or(spec.Threshold, 33)
@@ -202,19 +221,14 @@ func (c *Cluster) createNetwork(topology Topology) {
 			apiAddress: fmt.Sprintf("127.0.0.1:%d", c.options.basePort+2*index+1),
 			client:     &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}}}
 		if spec.KeyOwner == "" {
-			key, err := types.ParseAddressOfAnyNetwork(runCommand(binary, "keygen", "--out", node.keyFile))
-			requireSuccess(err)
-			node.PublicKey = key.String()
+			node.PublicKey = c.generateKey(node.keyFile)
 		}
 		node.lastStatus.Store(&Call{})
 		c.nodes, c.record.Nodes = append(c.nodes, node), append(c.record.Nodes, node.NodeSpec)
 		descriptions = append(descriptions, fmt.Sprintf("%s(w%d t%d cap%d archive=%t)", spec.Name, spec.Weight, spec.Threshold, spec.DiskCapMiB, spec.IsArchive))
 		if spec.Weight > 0 {
 			c.validators = append(c.validators, node)
-			registration := runCommand(binary, "genesis", "register", "--key", node.keyFile, "--chain", "historycheck", "--name", spec.Name,
-				"--weight", fmt.Sprint(spec.Weight), "--address", fmt.Sprintf("127.0.0.1:%d", node.peerPort))
-			requireSuccess(os.WriteFile(node.keyFile+".json", []byte(registration), 0o600))
-			arguments = append(arguments, node.keyFile+".json")
+			arguments = append(arguments, node.writeRegistration())
 		}
 	}
 	topology.Nodes = nil
@@ -240,6 +254,24 @@ func (c *Cluster) createNetwork(topology Topology) {
 			node.initializeHome("--recover")
 		}
 	}
+}
+
+// generateKey returns the public key in hex.
+func (c *Cluster) generateKey(path string) string {
+	key, err := types.ParseAddressOfAnyNetwork(runCommand(c.options.binary, "keygen", "--out", path))
+	requireSuccess(err)
+	return key.String()
+}
+
+func (n *Node) writeRegistration() (path string) {
+	arguments := []string{"genesis", "register", "--key", n.keyFile, "--chain", "historycheck", "--name", n.Name,
+		"--weight", fmt.Sprint(n.Weight), "--address", fmt.Sprintf("127.0.0.1:%d", n.peerPort)}
+	if n.cluster.topology.HasGovernance {
+		n.operatorKeyFile = n.cluster.getPath("keys", fmt.Sprintf("%s-operator-%d.key", n.Name, len(n.cluster.record.LaterSets)))
+		arguments = append(arguments, "--operator-key", n.cluster.generateKey(n.operatorKeyFile))
+	}
+	requireSuccess(os.WriteFile(n.keyFile+".json", []byte(runCommand(n.cluster.options.binary, arguments...)), 0o600))
+	return n.keyFile + ".json"
 }
 
 func (n *Node) mountImage() {
@@ -319,7 +351,7 @@ func startNodes(nodes ...*Node) {
 		if node.takesOver {
 			command.Args, node.takesOver = append(command.Args, "--take-over"), false
 		}
-		command.Stdout, command.Stderr, command.Env = logFile, logFile, append(os.Environ(), "GOMAXPROCS=2")
+		command.Stdout, command.Stderr, command.Env = logFile, logFile, append(os.Environ(), "GOMAXPROCS=2", clockFileVariable+"="+node.getClockFile())
 		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 		node.recordAction("start", "")
 		requireSuccess(command.Start())

@@ -51,6 +51,14 @@ func getCommitHeight(commit []byte) uint64 { return binary.BigEndian.Uint64(comm
 
 func getCommitTimeMs(commit []byte) uint64 { return binary.BigEndian.Uint64(commit[commitTimeOffset:]) }
 
+// getCommitEpoch returns 0 for a commit without an epoch field.
+func getCommitEpoch(commit []byte) int {
+	if len(commit) == commitSize {
+		return 0
+	}
+	return int(binary.BigEndian.Uint32(commit[commitSize:]))
+}
+
 // getSealEnd returns the first key that commit has not sealed.
 func getSealEnd(commit []byte) []byte { return commit[commitSize-32-sealKeySize : commitSize-32] }
 
@@ -81,7 +89,7 @@ func computeOutcomeRoot(entries []Entry) []byte {
 }
 
 func verifyOutcome(commit []byte, id, outcome string, index int, path []string) bool {
-	return verifyPath(commit[72:104], hashLeaf(id, outcome), index, binary.BigEndian.Uint32(commit[104:])&^(1<<31), path)
+	return verifyPath(commit[72:104], hashLeaf(id, outcome), index, binary.BigEndian.Uint32(commit[104:])&^(3<<30), path)
 }
 
 // verifyAbsence reports whether absence shows that commit has sealed key, and that no block has ordered it.
@@ -98,7 +106,7 @@ func verifyAbsence(chainID string, commit, key, absence []byte) (isValid bool) {
 		requireProof(!bytes.Equal(listed, key), "the seal lists the key")
 	}
 	return len(reader.remaining) == 0 && bytes.Compare(start, key) <= 0 && bytes.Compare(key, end) < 0 &&
-		verifyPath(commit[commitSize-32:], computeHash(0x83, decodeHex(chainID), start, end, keys), int(index), count, path)
+		verifyPath(commit[commitSize-32:commitSize], computeHash(0x83, decodeHex(chainID), start, end, keys), int(index), count, path)
 }
 
 func verifyPath(root, node []byte, index int, leafCount uint32, path []string) bool {
@@ -128,6 +136,13 @@ func (r *byteReader) readBytes(count int) []byte {
 	return value
 }
 
+func (r *byteReader) readCommit() []byte {
+	if r.remaining[104]>>6 == 3 {
+		return r.readBytes(commitSize + 4)
+	}
+	return r.readBytes(commitSize)
+}
+
 func (r *byteReader) readVarint() int {
 	value, size := binary.Uvarint(r.remaining)
 	r.readBytes(size)
@@ -145,25 +160,25 @@ func requireProof(condition bool, message string) {
 	}
 }
 
-func (r *Record) readHeader(reader *byteReader, body []byte) header {
+func (r *Record) readHeader(set ValidatorSet, reader *byteReader, body []byte) header {
 	creator, sequence, previous, signature := reader.readBytes(2), reader.readVarint(), reader.readBytes(32), reader.readBytes(64)
 	unitID := computeHash(0x04, computeHash(0x03, decodeHex(r.ChainID), body), creator, binary.BigEndian.AppendUint32(nil, uint32(sequence)), previous)
 	decoded := header{body, unitID, int(binary.BigEndian.Uint16(creator)), sequence}
-	if key := string(unitID) + string(signature); !r.verifiedSignatures[key] {
-		requireProof(ed25519.Verify(decodeHex(r.Nodes[decoded.creator].PublicKey), append([]byte{0x05}, unitID...), signature), "invalid header signature")
+	if key := set[decoded.creator].PublicKey + string(unitID) + string(signature); !r.verifiedSignatures[key] {
+		requireProof(ed25519.Verify(decodeHex(set[decoded.creator].PublicKey), append([]byte{0x05}, unitID...), signature), "invalid header signature")
 		r.verifiedSignatures[key] = true
 	}
 	return decoded
 }
 
-func (r *Record) readHeaders(reader *byteReader) (headers []header) {
+func (r *Record) readHeaders(set ValidatorSet, reader *byteReader) (headers []header) {
 	var bodies [][]byte
 	for index := range reader.readVarint() {
 		bodyIndex := reader.readVarint()
 		if bodyIndex == len(bodies) {
 			bodies = append(bodies, reader.readBytes(bodySize))
 		}
-		headers = append(headers, r.readHeader(reader, bodies[bodyIndex]))
+		headers = append(headers, r.readHeader(set, reader, bodies[bodyIndex]))
 		requireProof(index == 0 || headers[index-1].creator < headers[index].creator, "creators do not ascend")
 	}
 	return headers
@@ -178,17 +193,19 @@ func (r *Record) verifyCommitChain(chain *CommitChain) (commits [][]byte, thresh
 	}()
 	requireProof((len(chain.Certificate) == 0) != (len(chain.SummitProof) == 0), "expected exactly one of certificate and summit_proof")
 	reader := &byteReader{slices.Concat(chain.Certificate, chain.SummitProof)}
-	commit, total := reader.readBytes(commitSize), r.getTotalWeight()
+	commit := reader.readCommit()
+	set := r.findSet(commit)
+	total := set.getTotalWeight()
 	commitHash := computeHash(0x08, commit)
 	commits = append(slices.Clone(chain.Commits), commit)
 	for index := 1; index < len(commits); index++ {
 		requireProof(bytes.Equal(commits[index][40:72], computeHash(0x08, commits[index-1])), "commits are not consecutive")
 	}
 	if len(chain.Certificate) > 0 {
-		weight, headers := 0, r.readHeaders(reader)
+		weight, headers := 0, r.readHeaders(set, reader)
 		for _, signed := range headers {
 			requireProof(bytes.Equal(signed.body[8:40], headers[0].body[8:40]) && bytes.Equal(signed.body[110:142], commit[8:40]) && bytes.Equal(signed.body[142:], commitHash), "header names another commit")
-			weight += r.Nodes[signed.creator].Weight
+			weight += set[signed.creator].Weight
 		}
 		requireProof(len(reader.remaining) == 0 && 3*weight > 2*total, "certificate is no quorum")
 		return commits, 100 * (3*weight - total) / (3 * total), nil
@@ -197,12 +214,17 @@ func (r *Record) verifyCommitChain(chain *CommitChain) (commits [][]byte, thresh
 	if reader.readBytes(1)[0] == 1 {
 		reader.readBytes(8 + 32 + 8 + 32 + 4 + 2 + 32 + 4)
 		for range 2 * reader.readVarint() {
-			r.readHeader(reader, reader.readBytes(bodySize))
+			r.readHeader(set, reader, reader.readBytes(bodySize))
 		}
 		flags := reader.readVarint()
-		for _, node := range r.Nodes {
-			if node.Weight > 0 && reader.readBytes(3)[0] == 1 {
-				bannedWeight += node.Weight
+		if flags>>32 == 1 {
+			flags &^= 1 << 32
+			reader.readBytes(32 + 32)
+			requireProof(reader.readVarint() == len(set), "the block has another validator count")
+		}
+		for _, validator := range set {
+			if reader.readBytes(3)[0] == 1 {
+				bannedWeight += validator.Weight
 			}
 		}
 		requireProof(flags>>2 == 2, "the block is not of rules version 2")
@@ -219,17 +241,17 @@ func (r *Record) verifyCommitChain(chain *CommitChain) (commits [][]byte, thresh
 		reader.readBytes(32)
 	}
 	attestation := reader.readBytes(reader.readVarint())
-	proposal := r.readHeader(reader, reader.readBytes(bodySize))
-	confirmations := r.readHeaders(reader)
+	proposal := r.readHeader(set, reader, reader.readBytes(bodySize))
+	confirmations := r.readHeaders(set, reader)
 	requireProof(len(reader.remaining) == 0 && proposal.body[44] == 0, "malformed summit proof")
 	claims := &byteReader{attestation}
-	claimSize := 73 + (r.countValidators()+7)/8
+	claimSize := 73 + (len(set)+7)/8
 	claim := claims.readBytes(claimSize)
 	for !bytes.Equal(claim[:32], commit[8:40]) {
 		claim = claims.readBytes(claimSize)
 	}
 	requireProof(bytes.Equal(claim[32:64], commitHash), "claim names another commit")
-	getMemberWeight := func(index int) int { return int(claim[73+index/8]>>(index%8)&1) * r.Nodes[index].Weight }
+	getMemberWeight := func(index int) int { return int(claim[73+index/8]>>(index%8)&1) * set[index].Weight }
 	confirmedWeight := 0
 	for _, signed := range confirmations {
 		requireProof(signed.creator != proposal.creator && signed.body[44] == 1 && bytes.Equal(signed.body[8:40], proposal.body[8:40]) &&
@@ -244,8 +266,8 @@ func (r *Record) verifyCommitChain(chain *CommitChain) (commits [][]byte, thresh
 
 func (r *Record) verifyEvidence(evidence Evidence) (isValid bool) {
 	defer func() { isValid = recover() == nil && isValid }()
-	reader := &byteReader{evidence.Record}
-	first := r.readHeader(reader, reader.readBytes(bodySize))
-	second := r.readHeader(reader, reader.readBytes(bodySize))
+	set, reader := r.listSets()[0], &byteReader{evidence.Record}
+	first := r.readHeader(set, reader, reader.readBytes(bodySize))
+	second := r.readHeader(set, reader, reader.readBytes(bodySize))
 	return first.creator == evidence.ValidatorIndex && first.creator == second.creator && first.sequence == second.sequence && !bytes.Equal(first.unitID, second.unitID)
 }

@@ -25,6 +25,7 @@ import (
 
 type Options struct {
 	binary, outputDirectory, scenario, logLevel    string
+	sourceDirectory                                string
 	basePort, validatorCount, eraRounds, batchSize int
 	parameter                                      int
 	seed                                           uint64
@@ -39,6 +40,7 @@ func main() {
 	runtime.LockOSThread()
 	var options Options
 	flag.StringVar(&options.binary, "bulrush", "bulrush", "path of the bulrush executable")
+	flag.StringVar(&options.sourceDirectory, "source-directory", ".", "the checkout from which the scenarios with wrong clocks build bulrush")
 	flag.StringVar(&options.outputDirectory, "output-directory", "", "new directory for homes, logs and record.json.gz")
 	flag.StringVar(&options.scenario, "scenario", "random", "one of "+strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "))
 	flag.StringVar(&options.logLevel, "log-level", "info", "log.level of the nodes")
@@ -111,6 +113,7 @@ func runScenario(options Options) (exitCode int) {
 			}
 		}
 		node.recordBackfills(string(content))
+		node.recordRoleChanges(string(content))
 		if c.topology.HasLoopDevices {
 			node.unmountImage()
 		}
@@ -128,11 +131,17 @@ var backfillPattern = regexp.MustCompile(`(?m)^time=(\S+) level=INFO msg="fetche
 // recordBackfills adds an event, with the first and the last height, for each part of a gap that the node has filled.
 func (n *Node) recordBackfills(log string) {
 	for _, match := range backfillPattern.FindAllStringSubmatch(log, -1) {
-		loggedAt, err := time.Parse(time.RFC3339, match[1])
-		requireSuccess(err)
-		// The log truncates times to milliseconds.
-		event := Event{Time: loggedAt.Sub(n.cluster.startTime) + time.Millisecond, Node: n.index, Action: "backfill", Detail: match[2] + " " + match[3]}
-		n.cluster.record.Events = append(n.cluster.record.Events, event)
+		n.recordLoggedAction(match[1], "backfill", match[2]+" "+match[3])
+	}
+}
+
+// recordLoggedAction takes a time of the node's own clock.
+func (n *Node) recordLoggedAction(loggedTime, action, detail string) {
+	loggedAt, err := time.Parse(time.RFC3339, loggedTime)
+	requireSuccess(err)
+	// The log truncates times to milliseconds.
+	for _, at := range n.convertClockReading(loggedAt.Sub(n.cluster.startTime) + time.Millisecond) {
+		n.cluster.record.Events = append(n.cluster.record.Events, Event{Time: at, Node: n.index, Action: action, Detail: detail})
 	}
 }
 

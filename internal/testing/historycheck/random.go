@@ -266,6 +266,7 @@ func (c *Cluster) runRandomFaults() {
 	for c.getTime() < c.options.duration {
 		c.load.isIdle.Store(c.random.IntN(6) == 0)
 		for range 1 + c.random.IntN(4) {
+			c.stepClocks()
 			c.injectRandomFault()
 			c.sleepRandomly(chooseValue[time.Duration](c.random, 300, 300, 2000, 2000, 2000, 6000, 6000, 6000, 12000, 35000) * time.Millisecond)
 		}
@@ -320,6 +321,10 @@ func (c *Cluster) logStatuses() {
 
 func (c *Cluster) startNetwork(topology Topology) {
 	c.createNetwork(topology)
+	c.startCreatedNetwork()
+}
+
+func (c *Cluster) startCreatedNetwork() {
 	startNodes(c.nodes...)
 	c.load.startMonitors()
 	if !c.waitUntilReady(40*time.Second, c.nodes...) {

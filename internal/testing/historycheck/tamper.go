@@ -145,7 +145,8 @@ func checkTampering(path string) (exitCode int) {
 		}},
 		{"P8-minority-finalizes", func(call *Call, r *Response) bool {
 			r.FinalizedHeight = baseline.lastBlock
-			return r.State == "no_quorum" && 3*baseline.sumReachableWeight(call.Node, call.Start, call.End) <= 2*record.getTotalWeight()
+			weight, total := baseline.findGreatestShare(record.listSets(), call.Node, call.Start, call.End)
+			return r.State == "no_quorum" && 3*weight <= 2*total
 		}},
 	}
 	countViolations := func(checker *Checker, rule string) (count int) {
