@@ -46,21 +46,11 @@ func buildHeader(block *chain.Block, commit chain.Commit) api.Block {
 }
 
 func (s *Service) newOrderedBlock(block *chain.Block, commit chain.Commit) *orderedBlock {
-	ordered := &orderedBlock{
-		header: buildHeader(block, commit),
-		ids:    make([]chain.Hash, 0, commit.OutcomeCount), outcomes: make([]transfer.Outcome, 0, commit.OutcomeCount),
-	}
+	ordered := &orderedBlock{header: buildHeader(block, commit)}
 	if block.Rules >= chain.RulesVersion2 {
 		ordered.fee = s.config.Network.GetParametersAt(block.Height).TransferFee
 	}
 	return ordered
-}
-
-// addEntry appends a payload entry unless execution dropped it.
-func (b *orderedBlock) addEntry(id chain.Hash, outcome byte) {
-	if outcome != ledger.Dropped {
-		b.ids, b.outcomes = append(b.ids, id), append(b.outcomes, transfer.Outcome(outcome))
-	}
 }
 
 // buildResult returns the final result of the entry at index, without its threshold.
@@ -209,8 +199,9 @@ func (s *Service) loadBlock(height chain.Height) (*orderedBlock, error) {
 
 func (s *Service) cacheBlock(record *blockstore.Record, transfers []ledger.OrderedTransfer) *orderedBlock {
 	block := s.newOrderedBlock(record.Block, record.Commit)
+	block.ids, block.outcomes = make([]chain.Hash, len(transfers)), make([]transfer.Outcome, len(transfers))
 	for index := range transfers {
-		block.addEntry(transfers[index].ID, byte(transfers[index].Outcome))
+		block.ids[index], block.outcomes[index] = transfers[index].ID, transfers[index].Outcome
 	}
 	s.loadedBlocks.putBlock(block)
 	return block

@@ -3,6 +3,7 @@ package payments
 import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/prefixfilter"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -19,9 +20,7 @@ type speculation struct {
 // buildOrderedBlock takes the results of Execute or Speculate.
 func (s *Service) buildOrderedBlock(block *chain.Block, commit chain.Commit, payload *ledger.Payload, outcomes []byte) *orderedBlock {
 	ordered := s.newOrderedBlock(block, commit)
-	for index, entries := 0, payload.GetEntries(); index < len(entries); index++ {
-		ordered.addEntry(entries[index].ID, outcomes[index])
-	}
+	ordered.ids, ordered.outcomes = payload.SelectOrdered(outcomes)
 	return ordered
 }
 
@@ -50,9 +49,20 @@ func (w *waiterSet) queueSpeculation(queued speculation) {
 // deliverProvisionalResults serves the linked waiters that have requested them, one call per submission.
 func (w *waiterSet) deliverProvisionalResults(speculated speculation) {
 	resultsBySubmission := map[*submission][]api.ProvisionalResult{}
+	ids := speculated.block.ids
 	w.mutex.Lock()
-	for index, id := range speculated.block.ids {
-		for linked := w.byID[id]; linked != nil; linked = linked.next {
+	var filter prefixfilter.Filter
+	isFiltered := 2*len(w.byID) < len(ids)
+	if isFiltered {
+		for id := range w.byID {
+			filter.AddKey(id[:])
+		}
+	}
+	for index := range ids {
+		if isFiltered && !filter.MayContain(ids[index][:]) {
+			continue
+		}
+		for linked := w.byID[ids[index]]; linked != nil; linked = linked.next {
 			if owner := linked.submission; owner.deliverProvisional != nil {
 				resultsBySubmission[owner] = append(resultsBySubmission[owner],
 					api.ProvisionalResult{RequestIndex: linked.requestIndex, Index: uint32(index), Collector: speculated.collector})

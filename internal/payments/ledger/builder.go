@@ -29,7 +29,7 @@ func (l *Ledger) NewPayloadBuilder(maxBytes, expectedCount int) *PayloadBuilder 
 	defer l.tableLock.RUnlock()
 	return &PayloadBuilder{
 		ledger: l, maxBytes: maxBytes, checkpointAccountCount: l.table.checkpointAccountCount,
-		payload: Payload{encoded: encoded, entries: allocateEntries(expectedCount)[:0]},
+		payload: Payload{encoded: encoded, entries: allocateEntries(expectedCount)[:0], ids: make([]chain.Hash, 0, expectedCount)},
 	}
 }
 
@@ -52,7 +52,8 @@ func (b *PayloadBuilder) AddWithAccounts(t *transfer.Transfer, id chain.Hash, ac
 	if len(encoded) > b.maxBytes {
 		return false
 	}
-	b.payload.encoded, b.payload.entries, b.bodies = encoded, append(b.payload.entries, entry), bodies
+	b.payload.encoded, b.bodies = encoded, bodies
+	b.payload.entries, b.payload.ids = append(b.payload.entries, entry), append(b.payload.ids, id)
 	return true
 }
 

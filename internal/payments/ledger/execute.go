@@ -95,22 +95,10 @@ func (l *Ledger) applyResult(result *blockResult) {
 	l.lastCommit.Store(new(result.commit))
 }
 
-// outcomeLeaves is the reusable memory for the leaves of an outcome tree.
-type outcomeLeaves struct {
-	leafIDs      []chain.Hash
-	leafOutcomes []transfer.Outcome
-}
-
-func (l *outcomeLeaves) buildOutcomeTree(tree *transfer.Tree, entries []Entry, outcomes []byte) (uint32, chain.Hash) {
-	l.leafIDs, l.leafOutcomes = l.leafIDs[:0], l.leafOutcomes[:0]
-	for index, outcome := range outcomes {
-		if outcome != Dropped {
-			l.leafIDs = append(l.leafIDs, entries[index].ID)
-			l.leafOutcomes = append(l.leafOutcomes, transfer.Outcome(outcome))
-		}
-	}
-	tree.Rebuild(l.leafIDs, l.leafOutcomes)
-	return uint32(len(l.leafIDs)), tree.GetRoot()
+func buildOutcomeTree(tree *transfer.Tree, payload *Payload, outcomeBytes []byte) (uint32, chain.Hash) {
+	ids, outcomes := payload.SelectOrdered(outcomeBytes)
+	tree.Rebuild(ids, outcomes)
+	return uint32(len(ids)), tree.GetRoot()
 }
 
 // TakeOutcomeTree returns the outcome tree of the block that Execute has just
@@ -131,7 +119,7 @@ func (l *Ledger) verifyEntryOutcomes(commit *chain.Commit, payload *Payload, out
 	if err := payload.checkOutcomes(outcomes); err != nil {
 		return err
 	}
-	count, root := new(outcomeLeaves).buildOutcomeTree(new(transfer.Tree), payload.entries, outcomes)
+	count, root := buildOutcomeTree(new(transfer.Tree), payload, outcomes)
 	if count != commit.OutcomeCount || root != commit.OutcomeRoot {
 		return fmt.Errorf("%w outcomes at height %d: count is %d and root is %s, expected %d and %s",
 			chain.ErrInvalid, commit.Height, count, root, commit.OutcomeCount, commit.OutcomeRoot)

@@ -47,9 +47,10 @@ func (l *Ledger) JoinPayloads(parts ...application.Payload) (application.Payload
 	if !slices.Contains(joined.signatures.isValid, false) {
 		joined.signatures.verdict.Store(signaturesValid)
 	}
-	joined.entries = allocateEntries(entryCount)[:0]
+	joined.entries, joined.ids = allocateEntries(entryCount)[:0], make([]chain.Hash, 0, entryCount)
 	for _, part := range parts {
-		joined.entries = append(joined.entries, part.(*Payload).entries...)
+		part := part.(*Payload)
+		joined.entries, joined.ids = append(joined.entries, part.entries...), append(joined.ids, part.ids...)
 	}
 	// chain.MaxPayloadLimit / minEntrySize fits in 16 bits, and a larger payload is refused below.
 	joined.encoded = binary.BigEndian.AppendUint16(append(make([]byte, 0, maxBytes), payloadVersion), uint16(entryCount))

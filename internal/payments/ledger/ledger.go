@@ -119,12 +119,11 @@ type Ledger struct {
 	// checkpointSnapshotHeight is Commit.SnapshotHeight at the last checkpoint.
 	checkpointSnapshotHeight chain.Height
 	outcomeTree              transfer.Tree
-	outcomeLeaves
-	viewMemory    viewMemory
-	refresher     cacheRefresher
-	flushes       []*flush
-	flushContext  context.Context
-	cancelFlushes context.CancelFunc
+	viewMemory               viewMemory
+	refresher                cacheRefresher
+	flushes                  []*flush
+	flushContext             context.Context
+	cancelFlushes            context.CancelFunc
 	// speculated is a chain of blocks that starts after the last executed one.
 	speculated []*blockResult
 	// spareResults provide the memory of the next results.

@@ -46,8 +46,10 @@ type Entry struct {
 
 // Payload is a decoded payload. It is immutable until Release and holds no mapped memory. The zero value is the empty payload.
 type Payload struct {
-	encoded    []byte
-	entries    []Entry
+	encoded []byte
+	entries []Entry
+	// ids repeats the ids of entries, so that a pass over them reads an eighth of the memory. It is never recycled.
+	ids        []chain.Hash
 	signatures signatureState
 }
 
@@ -57,13 +59,16 @@ func (p *Payload) GetBytes() []byte { return p.encoded }
 // GetEntries returns the entries in payload order. The caller must not modify them.
 func (p *Payload) GetEntries() []Entry { return p.entries }
 
+// GetIDs returns the id of each entry. The caller may retain the result, but must not modify it.
+func (p *Payload) GetIDs() []chain.Hash { return p.ids }
+
 // Release lets a later payload reuse the memory of the entries. Nothing may
 // refer to them any more. Afterwards only GetBytes may be called.
 func (p *Payload) Release() {
 	if entries := p.entries; cap(entries) >= minRecycledEntries {
 		entryBuffers.Put(&entries)
 	}
-	p.entries = nil
+	p.entries, p.ids = nil, nil
 }
 
 // minRecycledEntries is the capacity from which entries are worth recycling.
@@ -140,19 +145,21 @@ func (l *Ledger) decodePayload(encoded []byte, requireCheckpoint bool) (*Payload
 		return nil, fmt.Errorf("%w payload: %w", chain.ErrInvalid, err)
 	}
 	l.requestAccounts(entries, requireCheckpoint)
-	if err := l.identifyEntries(entries, requireCheckpoint); err != nil {
+	ids, err := l.identifyEntries(entries, requireCheckpoint)
+	if err != nil {
 		return nil, err
 	}
-	return &Payload{encoded: encoded, entries: entries}, nil
+	return &Payload{encoded: encoded, entries: entries, ids: ids}, nil
 }
 
-// identifyEntries sets the addresses and the id of each parsed entry, on all processors.
-func (l *Ledger) identifyEntries(entries []Entry, requireCheckpoint bool) error {
+// identifyEntries sets the addresses and the id of each parsed entry, on all processors, and returns the ids.
+func (l *Ledger) identifyEntries(entries []Entry, requireCheckpoint bool) ([]chain.Hash, error) {
 	const minRangeSize = 512
 	var mutex sync.Mutex
 	var failure error
+	ids := make([]chain.Hash, len(entries))
 	parallel.VisitRanges(len(entries), minRangeSize, func(first, end int) {
-		err := l.identifyRange(entries[first:end], requireCheckpoint)
+		err := l.identifyRange(entries[first:end], ids[first:end], requireCheckpoint)
 		mutex.Lock()
 		defer mutex.Unlock()
 		// A local failure must not be taken for the payload's fault.
@@ -160,20 +167,20 @@ func (l *Ledger) identifyEntries(entries []Entry, requireCheckpoint bool) error 
 			failure = err
 		}
 	})
-	return failure
+	return ids, failure
 }
 
-func (l *Ledger) identifyRange(entries []Entry, requireCheckpoint bool) error {
+func (l *Ledger) identifyRange(entries []Entry, ids []chain.Hash, requireCheckpoint bool) error {
 	for batch := range slices.Chunk(entries, readBatchSize) {
 		err := l.readTable(func(table *accountTable) error { return table.resolveAddresses(batch, requireCheckpoint) })
 		if err != nil {
 			return err
 		}
-		var ids [readBatchSize]chain.Hash
 		transfer.ComputeIDs(ids[:len(batch)], l.config.Network.ChainID, func(index int) *transfer.Transfer { return &batch[index].Transfer })
 		for index := range batch {
 			batch[index].ID = ids[index]
 		}
+		ids = ids[len(batch):]
 	}
 	return nil
 }
@@ -272,6 +279,27 @@ func (p *Payload) ListOrdered(outcomes []byte) ([]OrderedTransfer, error) {
 		}
 	}
 	return ordered, nil
+}
+
+// SelectOrdered returns the ids and the outcomes of the entries that were not dropped, given one outcome byte per entry.
+// The caller may retain both, but must not modify ids.
+func (p *Payload) SelectOrdered(outcomeBytes []byte) (ids []chain.Hash, outcomes []transfer.Outcome) {
+	outcomes = make([]transfer.Outcome, 0, len(outcomeBytes))
+	for _, outcome := range outcomeBytes {
+		if outcome != Dropped {
+			outcomes = append(outcomes, transfer.Outcome(outcome))
+		}
+	}
+	if len(outcomes) == len(p.ids) {
+		return p.ids, outcomes
+	}
+	ids = make([]chain.Hash, 0, len(outcomes))
+	for index, outcome := range outcomeBytes {
+		if outcome != Dropped {
+			ids = append(ids, p.ids[index])
+		}
+	}
+	return ids, outcomes
 }
 
 func (p *Payload) checkOutcomes(outcomes []byte) error {

@@ -66,7 +66,7 @@ func (l *Ledger) AppendOrderedKeys(keys []transfer.Key, keyRange transfer.KeyRan
 			selected = append(selected, entries[index])
 		}
 	}
-	if err := l.identifyEntries(selected, false); err != nil {
+	if _, err := l.identifyEntries(selected, false); err != nil {
 		return nil, err
 	}
 	for index := range selected {

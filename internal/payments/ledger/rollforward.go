@@ -164,6 +164,7 @@ func (r *restorer) decodeVerifiedEntries(commit *chain.Commit, payload, outcomes
 			return nil, err
 		}
 	}
+	ids := make([]chain.Hash, len(entries))
 	for index := range entries {
 		entry := &entries[index]
 		senderError := r.resolveAccount(&entry.SenderIndex, &entry.Sender)
@@ -171,8 +172,9 @@ func (r *restorer) decodeVerifiedEntries(commit *chain.Commit, payload, outcomes
 			return nil, err
 		}
 		entry.ID = entry.ComputeID(r.manifest.chainID)
+		ids[index] = entry.ID
 	}
-	return entries, r.ledger.verifyEntryOutcomes(commit, &Payload{entries: entries}, outcomes)
+	return entries, r.ledger.verifyEntryOutcomes(commit, &Payload{entries: entries, ids: ids}, outcomes)
 }
 
 // resolveAccount sets whichever of index and address the payload omits.

@@ -132,7 +132,7 @@ func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 			result.recent, commit.StateRoot = l.computeStateRoot(parentChanges, &commit, &result.changes)
 		}
 	}, func() {
-		commit.OutcomeCount, commit.OutcomeRoot = l.buildOutcomeTree(&result.tree, payload.entries, outcomes)
+		commit.OutcomeCount, commit.OutcomeRoot = buildOutcomeTree(&result.tree, payload, outcomes)
 	}, func() {
 		if block.Rules >= chain.RulesVersion2 {
 			result.replay.SealExpired(l.config.Network.ChainID, &parent, &commit, baseSealLimit+orderedCount)

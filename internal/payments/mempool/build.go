@@ -7,6 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/parallel"
+	"github.com/bulrush-network/bulrush/internal/payments/prefixfilter"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -172,37 +173,37 @@ func (a *blockAssembly) resolveCandidates(candidates []*candidate) {
 
 func (a *blockAssembly) resolveOriginals(candidates []*candidate, statuses []replay.Status) {
 	blockTime := a.pool.clock.predictTime(len(a.unexecuted))
-	var newIDs prefixFilter
+	var newIDs prefixfilter.Filter
 	for index, offered := range candidates {
 		if offered.original = a.originals[offered.id]; offered.original == nil {
 			offered.original, a.originals[offered.id] = offered, offered
-			newIDs.addKey(offered.id[:])
+			newIDs.AddKey(offered.id[:])
 			if statuses[index] != replay.Unordered || !a.isExecutable(offered, blockTime) {
 				offered.state = idUnusable
 			}
 		}
 	}
-	visitUnexecuted(a.unexecuted, func(ordered *ledger.Entry) {
-		if newIDs.mayContain(ordered.ID[:]) && a.originals[ordered.ID] != nil {
-			a.originals[ordered.ID].state = idUnusable
+	visitUnexecutedIDs(a.unexecuted, &newIDs, func(id *chain.Hash) {
+		if original := a.originals[*id]; original != nil {
+			original.state = idUnusable
 		}
 	})
 }
 
 // resolveSenders returns the funds of each candidate's sender. It writes to no candidate.
 func (a *blockAssembly) resolveSenders(candidates []*candidate) []*senderFunds {
-	var newSenders prefixFilter
+	var newSenders prefixfilter.Filter
 	senders, created, fee := make([]*senderFunds, len(candidates)), make([]senderFunds, 0, len(candidates)), a.pool.fee.Load()
 	for index, offered := range candidates {
 		if senders[index] = a.senders[offered.Sender]; senders[index] == nil {
 			created = append(created, senderFunds{spendable: offered.accounts.SenderSpendable, passIndex: a.passIndex})
 			senders[index] = &created[len(created)-1]
 			a.senders[offered.Sender] = senders[index]
-			newSenders.addKey(offered.Sender[:])
+			newSenders.AddKey(offered.Sender[:])
 		}
 	}
 	visitUnexecuted(a.unexecuted, func(ordered *ledger.Entry) {
-		if !newSenders.mayContain(ordered.Sender[:]) {
+		if !newSenders.MayContain(ordered.Sender[:]) {
 			return
 		}
 		// An overdraft takes everything, since an incoming payment may let it apply.

@@ -3,6 +3,7 @@ package mempool
 import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/prefixfilter"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
@@ -37,16 +38,13 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 	if len(p.queue) == 0 {
 		return nil, 0
 	}
-	var filter prefixFilter
+	var filter prefixfilter.Filter
 	for _, queued := range p.queue {
-		filter.addKey(queued.id[:])
+		filter.AddKey(queued.id[:])
 		queued.isInBlock, queued.wasCollected = false, true
 	}
-	visitUnexecuted(unexecuted, func(ordered *ledger.Entry) {
-		if !filter.mayContain(ordered.ID[:]) {
-			return
-		}
-		if queued := p.entries[ordered.ID]; queued != nil {
+	visitUnexecutedIDs(unexecuted, &filter, func(id *chain.Hash) {
+		if queued := p.entries[*id]; queued != nil {
 			queued.isInBlock = true
 		}
 	})
@@ -105,13 +103,17 @@ func orderEntries(covered, overdrafts []*entry, limit int) []*entry {
 	return append(entries, overdrafts[:min(len(overdrafts), limit-len(entries))]...)
 }
 
-// prefixFilter is a set of the first two bytes of ids or addresses. It saves the map
-// look-up for most entries of a block. A chosen prefix only costs that look-up.
-type prefixFilter [256][256 / 8]uint8
-
-func (f *prefixFilter) addKey(key []byte) { f[key[0]][key[1]/8] |= 1 << (key[1] % 8) }
-
-func (f *prefixFilter) mayContain(key []byte) bool { return f[key[0]][key[1]/8]&(1<<(key[1]%8)) != 0 }
+// visitUnexecutedIDs calls visit for the id of each entry that filter may contain.
+func visitUnexecutedIDs(unexecuted []application.Payload, filter *prefixfilter.Filter, visit func(*chain.Hash)) {
+	for _, payload := range unexecuted {
+		ids := payload.(*ledger.Payload).GetIDs()
+		for index := range ids {
+			if filter.MayContain(ids[index][:]) {
+				visit(&ids[index])
+			}
+		}
+	}
+}
 
 // visitUnexecuted calls visit for each entry, in the order of execution.
 func visitUnexecuted(unexecuted []application.Payload, visit func(*ledger.Entry)) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/prefixfilter"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
@@ -41,9 +42,17 @@ func (p *Pool) RemoveExecuted(commit *chain.Commit, payload *ledger.Payload, out
 	p.clock.recordBlock(commit.Time)
 	entries := payload.GetEntries()
 	removals := make([]Removal, 0, min(len(entries), len(p.queue)))
+	var senders prefixfilter.Filter
+	for _, queued := range p.queue {
+		senders.AddKey(queued.Sender[:])
+	}
 	var orderedCount uint32
 	for index := 0; index < len(entries) && len(p.entries) > 0; index++ {
 		if outcomes[index] == ledger.Dropped {
+			continue
+		}
+		orderedCount++
+		if !senders.MayContain(entries[index].Sender[:]) {
 			continue
 		}
 		if spender := p.senders[entries[index].Sender]; spender != nil {
@@ -52,10 +61,9 @@ func (p *Pool) RemoveExecuted(commit *chain.Commit, payload *ledger.Payload, out
 			spender.needsRecheck = spender.needsRecheck || ordered == nil || ordered.isOverdraft
 			if ordered != nil {
 				p.removeOrdered(ordered)
-				removals = append(removals, Removal{ID: ordered.id, Cause: CauseExecuted, Index: orderedCount})
+				removals = append(removals, Removal{ID: ordered.id, Cause: CauseExecuted, Index: orderedCount - 1})
 			}
 		}
-		orderedCount++
 	}
 	p.congestion.recordBlock(len(payload.GetBytes()), len(removals), &p.clock)
 	return p.removeUnfunded(p.followEpoch(p.removeExpired(removals)))

@@ -144,15 +144,15 @@ func mergeIDs(ids, added []chain.Hash) []chain.Hash {
 	end := len(ids)
 	ids = slices.Grow(ids, len(added))[:end+len(added)]
 	for index := len(added) - 1; index >= 0; index-- {
-		id, start := &added[index], end
-		for prefix := getPrefix(id); start > 0 && getPrefix(&ids[start-1]) > prefix; {
+		id, start := added[index], end
+		for prefix := getPrefix(&id); start > 0 && getPrefix(&ids[start-1]) > prefix; {
 			start--
 		}
-		for start > 0 && isLess(id, &ids[start-1]) {
+		for start > 0 && isLess(&id, &ids[start-1]) {
 			start--
 		}
 		copy(ids[start+index+1:], ids[start:end])
-		ids[start+index], end = *id, start
+		ids[start+index], end = id, start
 	}
 	return ids
 }

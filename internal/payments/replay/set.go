@@ -59,10 +59,13 @@ type searchStart struct {
 // startSearches fills starts for at most searchBatchSize keys, and loads the ids around each. It computes all
 // addresses first, so that more loads fit in the processor's reorder buffer.
 func (s *Set) startSearches(starts *[searchBatchSize]searchStart, keys []transfer.Key) {
-	pageIndex := 0
+	pageIndex, bucketIndex, found := 0, 0, false
 	for position := range keys {
 		starts[position] = searchStart{}
-		if bucketIndex, found := s.findBucket(keys[position].ExpiresAt); found {
+		if position == 0 || keys[position].ExpiresAt != keys[position-1].ExpiresAt {
+			bucketIndex, found = s.findBucket(keys[position].ExpiresAt)
+		}
+		if found {
 			b := &s.buckets[bucketIndex]
 			pageIndex = b.findPageNear(pageIndex, &keys[position].ID)
 			starts[position] = searchStart{page: &b.pages[pageIndex], index: b.estimateIndex(pageIndex, &keys[position].ID)}
@@ -135,7 +138,9 @@ func (s *Set) insertKeys(keys []transfer.Key) {
 	for len(keys) > 0 {
 		expiresAt, ids := keys[0].ExpiresAt, s.insertedIDs[:0]
 		for ; len(keys) > 0 && keys[0].ExpiresAt == expiresAt; keys = keys[1:] {
-			ids = append(ids, keys[0].ID)
+			// Without the local copy, this calls memmove.
+			id := keys[0].ID
+			ids = append(ids, id)
 		}
 		index, found := s.findBucket(expiresAt)
 		if !found {
