@@ -80,8 +80,11 @@ func (e *eventLog) OnEvidence(evidence *chain.Evidence) {
 }
 
 func (e *eventLog) OnState(state replica.State) {
-	if e.roleListener != nil && state != replica.StateCatchingUp {
-		e.roleListener.NoteCaughtUp()
+	if state != replica.StateCatchingUp {
+		hasCaughtUp.Store(true)
+		if e.roleListener != nil {
+			e.roleListener.NoteCaughtUp()
+		}
 	}
 	e.mesh.SetUrgent(state == replica.StateNoQuorum || state == replica.StateCatchingUp)
 	e.mutex.Lock()

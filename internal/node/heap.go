@@ -6,7 +6,9 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 )
@@ -15,8 +17,8 @@ import (
 // runtime releases the difference and faults it in again, at several microseconds a page on a
 // virtual machine. A constant goal keeps the same pages in use (journal/decisions/transfer-cost.md).
 const (
-	// defaultHeapGoal leaves room for stacks, runtime metadata and the executable within 128 MiB.
-	defaultHeapGoal = 96 << 20
+	// defaultHeapGoal is 1.5 times the live heap of 300 validators in a burst, so it does not raise their peak memory.
+	defaultHeapGoal = 128 << 20
 	// minGCPercent applies once the live heap is too large for the constant goal.
 	minGCPercent = 50
 	// minReplayGCPercent applies while the replay set takes much of the memory limit.
@@ -25,6 +27,8 @@ const (
 	runtimeHeapMinimum = 4 << 20
 	// memoryHeadroom is the runtime's allowance above the heap goal, for stacks, metadata and free pages.
 	memoryHeadroom = 40 << 20
+	// heapProfileRate is the mean number of allocated bytes between two samples. At the default of 512 KiB, their stack traces take 1% of the CPU time.
+	heapProfileRate = 4 << 20
 )
 
 const (
@@ -35,12 +39,23 @@ const (
 	maxSharedCoreCheckInterval = 8 * time.Second
 )
 
-var heapPolicyOnce sync.Once
+// A step of prefaultHeap takes up to 10 ms on a virtual machine, and the steps keep ahead of a validator's allocation.
+const (
+	prefaultStepSize = 2 << 20
+	prefaultInterval = 150 * time.Millisecond
+)
+
+var (
+	heapPolicyOnce sync.Once
+	// hasCaughtUp is set once a node of this process has left the state catching_up. Until then it needs its core.
+	hasCaughtUp atomic.Bool
+)
 
 // configureHeap sets the memory limit, and the constant heap goal once the process turns out to share
 // its core, where a page fault delays several nodes. GOMEMLIMIT and GOGC take precedence.
 func configureHeap(memoryLimit int64) {
 	heapPolicyOnce.Do(func() {
+		runtime.MemProfileRate = heapProfileRate
 		if os.Getenv("GOMEMLIMIT") != "" {
 			memoryLimit = debug.SetMemoryLimit(-1)
 		}
@@ -53,8 +68,8 @@ func configureHeap(memoryLimit int64) {
 }
 
 func (p *heapPolicy) watchForSharedCore(interval time.Duration) {
-	if isCoreShared(readSchedulerTimes()) {
-		p.setConstantGoal()
+	if hasCaughtUp.Load() && isCoreShared(readSchedulerTimes()) {
+		prefaultHeap(p.setConstantGoal())
 		return
 	}
 	time.AfterFunc(interval, func() { p.watchForSharedCore(min(2*interval, maxSharedCoreCheckInterval)) })
@@ -64,31 +79,44 @@ func isCoreShared(runTime, waitTime time.Duration) bool {
 	return waitTime >= max(minRunQueueWait, 2*runTime)
 }
 
-func (p *heapPolicy) setConstantGoal() {
+// setConstantGoal returns the result of growHeap.
+func (p *heapPolicy) setConstantGoal() (addresses []uintptr) {
 	goal := min(defaultHeapGoal, p.maxMemory/3*2)
-	runtime.GC()
 	liveBytes, _ := readHeapSizes()
+	defer p.updateSettings()
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.goal = goal
 	debug.SetMemoryLimit(computeMemoryLimit(p.maxMemory, goal, liveBytes, replay.GetMappedBytes()))
 	// The heap has already used twice the live bytes.
-	prefaultHeap(goal - min(goal, 2*liveBytes))
-	p.goal = goal
-	p.mutex.Unlock()
-	p.updateSettings()
+	return growHeap(goal - min(goal, 2*liveBytes))
 }
 
-// prefaultHeap makes size bytes of free heap resident, so that the first load does not wait for page
-// faults. The runtime never unmaps heap memory, so the advice outlasts the allocation.
-func prefaultHeap(size uint64) {
+// growHeap adds size bytes of free heap, and returns the address of each prefaultStepSize of it. The runtime
+// does not touch the pages of an allocation that lies wholly in new memory. It never unmaps them, so the advice stays.
+func growHeap(size uint64) (addresses []uintptr) {
+	debug.SetGCPercent(-1)
+	parts := make([][]byte, size/prefaultStepSize)
+	for index := range parts {
+		parts[index] = make([]byte, prefaultStepSize)
+		adviseHugePages(parts[index])
+		addresses = append(addresses, uintptr(unsafe.Pointer(&parts[index][0])))
+	}
 	// The runtime releases free memory in proportion to a drop of the heap goal.
 	// With 0 percent, the goal of the second collection is about what it is afterwards.
 	debug.SetGCPercent(0)
-	memory := make([]byte, size)
-	adviseHugePages(memory)
-	clear(memory)
 	runtime.GC()
-	runtime.KeepAlive(memory)
+	runtime.KeepAlive(parts)
 	runtime.GC()
+	return addresses
+}
+
+// prefaultHeap makes the result of growHeap resident, so that the first load does not wait for page faults.
+func prefaultHeap(addresses []uintptr) {
+	for _, address := range addresses {
+		populatePages(address, prefaultStepSize)
+		time.Sleep(prefaultInterval)
+	}
 }
 
 // heapPolicy holds the configured memory limit and the constant heap goal, which is 0 while there is none.

@@ -11,6 +11,11 @@ import (
 // adviseHugePages requests transparent huge pages in memory. The kernel may refuse.
 func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
+// populatePages faults pages in without changing them. Before Linux 5.14 it has no effect.
+func populatePages(address, size uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, size, unix.MADV_POPULATE_WRITE)
+}
+
 // readSchedulerTimes returns how long the process's threads have run, and waited for a core.
 // It omits a thread whose statistics are unreadable.
 func readSchedulerTimes() (runTime, waitTime time.Duration) {

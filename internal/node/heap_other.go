@@ -6,4 +6,6 @@ import "time"
 
 func adviseHugePages([]byte) {}
 
+func populatePages(_, _ uintptr) {}
+
 func readSchedulerTimes() (runTime, waitTime time.Duration) { return 0, 0 }
