@@ -16,8 +16,6 @@ import (
 const (
 	// startupQueryInterval is the time between repeats of the query to peers that have not responded.
 	startupQueryInterval = time.Second
-	// maxRepeatPostponement limits the time by which a series of responses postpones a repeat.
-	maxRepeatPostponement = 2 * time.Second
 	// remainingPeersTimeout limits the wait for further responses after those of a quorum.
 	remainingPeersTimeout = 2 * time.Second
 	// connectionTimeout ends that wait earlier if the last response is this old, and every connected peer has responded.
@@ -56,6 +54,7 @@ type startupQuery struct {
 	responses []*startupResponse
 	// provenEra is the proven era at startupComplete.
 	provenEra chain.Era
+	formation meshFormation
 	// checkedHeaderID is the last header of a response whose signature was checked.
 	checkedHeaderID chain.Hash
 }
@@ -95,6 +94,7 @@ func (r *Replica) encodeStartupQuery() []byte {
 
 // queryPeer follows a new connection.
 func (r *Replica) queryPeer(peer chain.ValidatorIndex) {
+	r.startup.formation.recordConnection(r.now, peer)
 	if r.isResponseMissing(peer) || !r.signing.MaySign() {
 		r.sendEncoded(peer, r.encodeStartupQuery())
 	}
@@ -160,6 +160,7 @@ func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era
 	if held := startup.responses[peer]; held == nil || held.HasLostData {
 		if startup.responses[peer] = (&startupResponse{response, era}); held == nil {
 			startup.lastResponseAt = r.now
+			r.startup.formation.recordProgress(r.now)
 		}
 		r.updateReadBarrier()
 	}
@@ -255,12 +256,9 @@ func (r *Replica) getRemainingPeersDeadline() time.Duration {
 	return deadline
 }
 
-// isRepeatDue reports whether repeatAt has passed and the responses have paused. While they still
-// arrive the peers are busy, and a repeat to all of them would only add to that.
+// isRepeatDue reports whether repeatAt has passed, and new connections and responses have stopped arriving.
 func (r *Replica) isRepeatDue(repeatAt time.Duration) bool {
-	lastResponseAt := r.startup.lastResponseAt
-	return r.hasReached(repeatAt) &&
-		(lastResponseAt == 0 || r.hasReached(min(lastResponseAt+startupQueryInterval/2, repeatAt+maxRepeatPostponement)))
+	return r.hasReached(max(repeatAt, r.startup.formation.activeUntil))
 }
 
 func (r *Replica) repeatQueries() {

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+const (
+	// Each first connection and first response of a peer extends the formation by formationStep, to at most maxFormationLead from then.
+	formationStep    = 150 * time.Millisecond
+	maxFormationLead = 2 * time.Second
+)
+
+// meshFormation tells slow connections from missing ones. While new peers keep arriving, repeated queries, relayed queries and
+// statements of a link shortage would only take processor time from the handshakes (journal/decisions/start-up.md).
+// A hostile peer can postpone them by two steps, once.
+type meshFormation struct {
+	activeUntil  time.Duration
+	wasConnected [chain.MaxValidators]bool
+}
+
+func (f *meshFormation) recordProgress(now time.Duration) {
+	f.activeUntil = min(max(f.activeUntil, now)+formationStep, now+maxFormationLead)
+}
+
+func (f *meshFormation) recordConnection(now time.Duration, peer chain.ValidatorIndex) {
+	if !f.wasConnected[peer] {
+		f.wasConnected[peer] = true
+		f.recordProgress(now)
+	}
+}
