@@ -183,6 +183,7 @@ func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 	isRedundant := target.connection.Load() != nil || target.inboundHandshake != nil
 	m.mutex.Unlock()
 	if isRedundant {
+		link.abortConnection(errRedundant)
 		return errRedundant
 	}
 	sent := preamble{

@@ -23,6 +23,9 @@ import (
 // generationWindow bounds how far apart the generations of two competing connections can be.
 const generationWindow = 1 << 20
 
+// maxHandshakeFlushDelay applies if no message follows the handshake.
+const maxHandshakeFlushDelay = 100 * time.Millisecond
+
 var (
 	errReplaced     = errors.New("replaced by a newer connection")
 	errRedundant    = errors.New("another connection to the peer was established first")
@@ -255,12 +258,22 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 		m.sendRole(link, roleIsStandby)
 		sendSignal(m.maintenanceSignal)
 	}
-	m.outbox.enqueueControl(link, 0)
+	m.flushHandshake(link)
 	m.Live.pushNotification(target.id)
 	m.config.Logger.Debug("peer connected", "peer", target.id, "outbound", link.isOutbound)
 	// A new goroutine starts with a small stack; the handshake has grown this one's.
 	m.goroutines.Go(func() { m.runReader(link) })
 	return nil
+}
+
+// flushHandshake schedules the last bytes of the handshake. A node that starts sends a query on each
+// new connection, so it lets them wait for that message, which saves a packet and its acknowledgment.
+func (m *Mesh) flushHandshake(link *connection) {
+	if m.isUrgent.Load() && link.peer.isValidator && !m.isObserver() {
+		time.AfterFunc(maxHandshakeFlushDelay, func() { m.outbox.enqueueControl(link, 0) })
+	} else {
+		m.outbox.enqueueControl(link, 0)
+	}
 }
 
 // detachConnection forgets a canceled connection. The caller holds m.mutex.

@@ -45,7 +45,11 @@ func DeriveListenAddress(ownAddress string) string {
 
 // Dial is the default DialFunc.
 func Dial(ctx context.Context, _ transport.PeerID, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: setSocketOptions, KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Control: func(network, address string, rawConn syscall.RawConn) error {
+		// The last acknowledgment of the TCP handshake then travels with the preamble.
+		delayAcknowledgment(rawConn)
+		return setSocketOptions(network, address, rawConn)
+	}}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
