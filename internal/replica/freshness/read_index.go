@@ -43,7 +43,8 @@ func (NoReads) ConfirmReads(uint64) {}
 type ReadIndex struct {
 	config Config
 	// collector is nil in an observer.
-	collector *Collector
+	collector         *Collector
+	renewalCollectors renewalCollectors
 	// relay is used in an observer, and in a validator that reaches no quorum.
 	relay relay
 	// requests are neither confirmed nor expired, oldest first.
@@ -92,6 +93,7 @@ func NewReadIndex(config Config) *ReadIndex {
 	r := &ReadIndex{config: config, relay: relay{transport: config.Transport}, peerOrder: rand.New(rand.NewPCG(config.Seed, 2)).Perm(count)}
 	if int(config.Self) < count {
 		r.collector = newCollector(config, func(response *message) { r.handleResponse(config.Self, response) })
+		r.renewalCollectors = newRenewalCollectors(&config)
 	}
 	return r
 }
@@ -195,18 +197,31 @@ func (r *ReadIndex) sendDueRequest(step Step, pendingSequence uint64) time.Durat
 	}
 	r.requests = slices.DeleteFunc(r.requests, func(sent *sentRequest) bool { return now >= sent.sentAt+readRequestLifetime })
 	r.replaceOverduePeer(now)
-	interval := r.config.getInterval()
-	if r.shouldUseOwnCollector(now) {
-		r.collector.waiting.addNonce(r.config.Self, r.addRequest(step, r.config.Self, pendingSequence))
-	} else {
-		interval = min(interval, readRetryInterval)
-		if peer, found := r.takeNextPeer(); found {
-			request := message{kind: KindRequest, nonces: []nonce{r.relay.wrapNonce(now, peer, r.addRequest(step, peer, pendingSequence))}}
-			r.config.Transport.Send(peer, transport.LaneLive, request.encodeMessage())
+	peer, found, interval := r.selectCollector(now, pendingSequence)
+	if found && peer == r.config.Self {
+		r.collector.waiting.addNonce(peer, r.addRequest(step, peer, pendingSequence))
+	} else if found {
+		request := message{kind: KindRequest, nonces: []nonce{r.relay.wrapNonce(now, peer, r.addRequest(step, peer, pendingSequence))}}
+		r.config.Transport.Send(peer, transport.LaneLive, request.encodeMessage())
+	}
+	r.requestedSequence, r.requestAt, r.retryAt = pendingSequence, now+min(interval, r.config.getInterval()), now+max(interval, readRetryInterval)
+	return r.retryAt
+}
+
+// selectCollector returns the validator that gets the next request, and the least time until the one after it.
+func (r *ReadIndex) selectCollector(now time.Duration, pendingSequence uint64) (peer transport.PeerID, found bool, interval time.Duration) {
+	interval = r.config.getInterval()
+	if pendingSequence == 0 && r.relay.waiting.isEmpty() && r.reachesQuorum() {
+		if peer, found = r.renewalCollectors.selectCollector(&r.config, len(r.requests) != 0); found {
+			// The request may wait one interval for the next collection.
+			return peer, true, 2 * interval
 		}
 	}
-	r.requestedSequence, r.requestAt, r.retryAt = pendingSequence, now+interval, now+max(interval, readRetryInterval)
-	return r.retryAt
+	if r.shouldUseOwnCollector(now) {
+		return r.config.Self, true, interval
+	}
+	peer, found = r.takeNextPeer()
+	return peer, found, min(interval, readRetryInterval)
 }
 
 // addRequest draws a nonce for the Collector of peer.

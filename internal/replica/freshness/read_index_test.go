@@ -20,6 +20,8 @@ type readFixture struct {
 	finalHeight                     chain.Height
 	readSequence, confirmedSequence uint64
 	needsRenewal                    bool
+	// needsOwnRenewal, if set, selects further nodes that renew.
+	needsOwnRenewal func(*ReadIndex) bool
 }
 
 func (f *readFixture) GetPendingRead() uint64 {
@@ -61,7 +63,8 @@ func (f *readFixture) runStep() {
 		}
 	}
 	for _, readIndex := range f.readIndexes {
-		readIndex.Advance(Step{f.now, testkit.StartTime.Add(f.now), f.finalHeight, f.needsRenewal && readIndex.config.Reads == ReadQueue(f)})
+		needsRenewal := (f.needsRenewal && readIndex.config.Reads == ReadQueue(f)) || (f.needsOwnRenewal != nil && f.needsOwnRenewal(readIndex))
+		readIndex.Advance(Step{f.now, testkit.StartTime.Add(f.now), f.finalHeight, needsRenewal})
 	}
 	f.now += stepDuration
 }
