@@ -168,9 +168,9 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		traffic: make([]PeerTraffic, count), peakForks: make([]int, count), rules: new(rulesWatcher),
 		exchange: newEpochExchange(config.Network, notifier), changes: newChangePool(),
 	}
+	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	r.scheduler = scheduler.New(r.getServedWeights(), config.Transport)
 	r.scheduler.SetRoundTripFunc(config.Connections.MeasureRoundTrip)
-	r.self, r.isValidator = r.validators.FindIndex(config.PublicKey)
 	if config.TakesOver && !r.isValidator {
 		return nil, fmt.Errorf("key %s is not in the validator set, so it has no signing lease to take over", config.PublicKey)
 	}
