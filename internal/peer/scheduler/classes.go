@@ -33,8 +33,10 @@ type limits struct {
 	networkBytesPerSecond int64
 	// A peer's rate is its share of bytesPerSecond, and at least minPeerBytesPerSecond.
 	minPeerBytesPerSecond int64
-	// followsChain raises the rates of the class and of each peer to chainRateFactor times that of the chain.
-	followsChain bool
+	// The rate of the class is at least chainRateFactor times that of the chain, and the peers' shares rise with it.
+	// With allowsSolePeer, each peer may use all of that, so that an observer with one peer gains on the chain.
+	chainRateFactor int64
+	allowsSolePeer  bool
 	// A peer can save its rate for a second, or for longer up to minPeerBurstBytes.
 	minPeerBurstBytes int64
 	// spareBytesPerSecond and spareBurstBytes describe a bucket that pays for peers that have used up their own.
@@ -52,9 +54,6 @@ type limits struct {
 	maxPeerUnsentBytes int
 }
 
-// chainRateFactor lets an observer with one peer gain on the chain.
-const chainRateFactor = 2
-
 var classLimits = [ClassCount]limits{
 	ClassControl: {
 		name: "control", bytesPerSecond: 2 << 20,
@@ -65,22 +64,23 @@ var classLimits = [ClassCount]limits{
 	ClassFetch:         buildFetchLimits("fetch"),
 	ClassStoredPayload: buildFetchLimits("stored_payload"),
 	ClassCatchUp: {
-		name: "catch_up", bytesPerSecond: 64 << 20, networkBytesPerSecond: 512 << 20, followsChain: true,
+		name: "catch_up", bytesPerSecond: 64 << 20, networkBytesPerSecond: 512 << 20, chainRateFactor: 2, allowsSolePeer: true,
 		minPeerBytesPerSecond: 2 << 20, minPeerBurstBytes: 2 << 20,
 		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 512 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
 	},
 	ClassBacklog: {
-		name: "backlog", bytesPerSecond: 64 << 20, networkBytesPerSecond: 176 << 20, followsChain: true,
+		name: "backlog", bytesPerSecond: 64 << 20, networkBytesPerSecond: 176 << 20, chainRateFactor: 2, allowsSolePeer: true,
 		minPeerBytesPerSecond: 2 << 20, minPeerBurstBytes: 2 << 20,
 		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
 	},
 }
 
+// buildFetchLimits follows the chain, because a validator that has missed a few rounds fetches every payload until it is current.
 func buildFetchLimits(name string) limits {
 	return limits{
-		name: name, bytesPerSecond: 4 << 20, spareBytesPerSecond: 256 << 10, spareBurstBytes: 2 << 20,
+		name: name, bytesPerSecond: 4 << 20, chainRateFactor: 4, spareBytesPerSecond: 256 << 10, spareBurstBytes: 2 << 20,
 		minPeerBytesPerSecond: 8 << 10, minPeerBurstBytes: 160 << 10,
 		requestCost: 4 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,

@@ -82,7 +82,7 @@ type classState struct {
 	limits        *limits
 	bucket, spare tokenbucket.Bucket
 	peerRates     []int64
-	// minRate applies to the class and to each peer. It follows SetChainRate if limits.followsChain is set, and is otherwise 0.
+	// minRate is limits.chainRateFactor times the argument of SetChainRate.
 	minRate int64
 	// queues has one entry for each peer that ever sent a request. The transport bounds the peer ids.
 	queues map[transport.PeerID]*peerQueue
@@ -138,13 +138,13 @@ func (s *Scheduler) SetWeights(weights []chain.Weight) {
 	}
 }
 
-// SetChainRate gives the bytes per second by which the chain grows. Under fixed limits no observer could follow a faster one.
+// SetChainRate gives the bytes per second by which the chain grows. Under fixed limits no peer could gain on a faster one.
 func (s *Scheduler) SetChainRate(now time.Duration, bytesPerSecond int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for class := range s.classes {
-		if state := &s.classes[class]; state.limits.followsChain {
-			state.minRate = chainRateFactor * bytesPerSecond
+		if state := &s.classes[class]; state.limits.chainRateFactor != 0 && state.payer == state {
+			state.minRate = state.limits.chainRateFactor * bytesPerSecond
 			state.bucket.SetRate(now, max(state.limits.computeRate(len(state.peerRates)), state.minRate))
 			for peer, queue := range state.queues {
 				queue.bucket.SetRate(now, state.getPeerRate(peer))
@@ -162,7 +162,11 @@ func (c *classState) getBasePeerRate(peer transport.PeerID) int64 {
 }
 
 func (c *classState) getPeerRate(peer transport.PeerID) int64 {
-	return max(c.getBasePeerRate(peer), c.minRate)
+	baseRate := c.getBasePeerRate(peer)
+	if c.limits.allowsSolePeer {
+		return max(baseRate, c.minRate)
+	}
+	return max(baseRate, baseRate*c.minRate/c.limits.computeRate(len(c.peerRates)))
 }
 
 func (c *classState) newPeerBucket(peer transport.PeerID) tokenbucket.Bucket {

@@ -124,3 +124,20 @@ func TestQueueOfOnePeerIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestFetchRateFollowsTheChainAndStaysSharedByWeight(t *testing.T) {
+	const chainRate, responseBytes = 16 << 20, 2 << 20
+	for _, class := range []Class{ClassFetch, ClassStoredPayload} {
+		f := newFixture()
+		f.classes[ClassFetch].spare = tokenbucket.New(0, 0)
+		f.SetChainRate(0, chainRate)
+		f.EnqueueResponse(0, 0, class, func(int) ([]byte, int) { return nil, responseBytes })
+		f.SendResponses(0, class, f.sendMessage)
+		limits := &classLimits[class]
+		deficit := responseBytes + limits.requestCost - int(limits.minPeerBurstBytes)
+		expected := time.Duration(deficit) * time.Second / (4 * chainRate / peerCount)
+		if retryAfter := f.EnqueueResponse(0, 0, class, buildFullResponse); (retryAfter - expected).Abs() > expected/100 {
+			t.Errorf("class %s has the retry time %s, expected %s", class, retryAfter, expected)
+		}
+	}
+}
