@@ -125,7 +125,8 @@ func (r *Replica) acquirePayload(block *dag.Block) *payloadEntry {
 		entry = &payloadEntry{height: block.Height}
 		r.payloads.entries[block.ID] = entry
 		// The payload of the current round may still be in transit, but a leader gets it with the unit.
-		if block.Header.Round >= r.core.GetRound() && !r.core.IsLeading() {
+		// On sparse links each hop fetches it, so a wait per hop would lengthen the round, and so the next wait.
+		if block.Header.Round >= r.core.GetRound() && !r.core.IsLeading() && !r.links.areSparse {
 			entry.requestAt = r.now + r.estimator.GetEstimate()/2
 		}
 	}

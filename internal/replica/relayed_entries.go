@@ -30,7 +30,9 @@ type entryRelayState struct {
 // relayPendingEntries does nothing in a stall, in which no other validator could order the entries either.
 func (r *Replica) relayPendingEntries() {
 	height := r.config.Store.GetLastCommit().Height
-	if height == r.entryRelay.relayedHeight || r.now < r.entryRelay.nextAt {
+	// On sparse links an entry may need many hops, and blocks are slow, so it does not wait for one at each hop.
+	isGrowing := height != r.entryRelay.relayedHeight || (r.links.areSparse && r.reports.state == StateVoting)
+	if !isGrowing || r.now < r.entryRelay.nextAt {
 		return
 	}
 	r.entryRelay.relayedHeight, r.entryRelay.nextAt = height, r.now+followerForwardInterval

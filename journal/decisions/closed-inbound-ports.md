@@ -31,8 +31,22 @@ The star of `TestHealOfAPartialPartitionEndsTheBackoff` no longer stalled at one
 **Limits.** The switch takes about 5 s from a cut, in which nodes can report `no_quorum`. With 70% of the pairs cut, a simulated entry took up to 19 s, since it moves to a random peer at each hop.
 Links that lose messages while their connections stay open do not cause the switch. A star whose center runs the second version is as slow as before.
 
-On a line, 2 of 64 simulated seeds exceed the 20 s of `TestEntriesBecomeFinalOverSparseLinks`. In both an era begins just after the submission. Backup leaders then propose beside the first
-for six or seven rounds, which add two to four blocks in 11 to 16 s. An entry moves one hop per executed block, so those at the ends of the line wait.
-
 **Failed attempts.** Limiting the estimator's samples on such validators left a star at 16 blocks in 70 s, because the timeout of its center still grew.
 A pause between polls of an eighth of the timeout fed back into the timeout, and rounds grew to 1 s.
+
+## Two waits per hop
+
+On a line, 2 of 64 simulated seeds exceeded the 20 s of `TestEntriesBecomeFinalOverSparseLinks`. In both an era began just after the submission, so the first guess was the backup leaders of a new era.
+A trace of each validator's round showed a proposal that moved one hop per 250 ms and more, and only once its block had entries. There were two causes:
+
+1. A validator waited half of its round estimate for a payload's shards before it asked for the payload. On a line no shards arrive, so each hop waited. Over more than two hops, that wait feeds back into the estimate, and timeouts grew to 4 s.
+2. An entry moved one hop per executed block, so slow blocks also kept it from the leaders.
+
+| time until all ten entries are final | seeds | median | longest |
+| --- | ---: | ---: | ---: |
+| Before | 65 | 11.1 s | 23.5 s |
+| No wait for shards on sparse links | 128 | 9.7 s | 16.2 s |
+| Entries move on at once while the validator reports a quorum | 64 | 6.4 s | 12.3 s |
+| **Both** | 128 | 5.4 s | 10.0 s |
+
+A block still takes about 0.8 s there. A witness step crosses the line twice more than the timeouts expect, so backup leaders propose beside the first.

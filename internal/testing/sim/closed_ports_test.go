@@ -63,18 +63,23 @@ func TestFewInboundPortsDoNotInterruptFinality(t *testing.T) {
 func TestEntriesBecomeFinalOverSparseLinks(t *testing.T) {
 	t.Parallel()
 	const validatorCount, submitTime, checkTime = 10, 20 * time.Second, 40 * time.Second
-	for name, isLinked := range map[string]func(first, second int) bool{
-		"line":      func(first, second int) bool { return second == first+1 },
-		"ring":      func(first, second int) bool { return second == first+1 || second-first == validatorCount-1 },
-		"bipartite": func(first, second int) bool { return first%2 != second%2 },
+	isInLine := func(first, second int) bool { return second == first+1 }
+	for name, network := range map[string]struct {
+		seed     uint64
+		isLinked func(first, second int) bool
+	}{
+		"line":               {1, isInLine},
+		"line at an era end": {20, isInLine},
+		"ring":               {1, func(first, second int) bool { return isInLine(first, second) || second-first == validatorCount-1 }},
+		"bipartite":          {1, func(first, second int) bool { return first%2 != second%2 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			scenario := newDefaultTimingScenario(1, validatorCount)
+			scenario := newDefaultTimingScenario(network.seed, validatorCount)
 			scenario.SubmitInterval = 0
 			scenario.script = func(r *run) {
 				r.runAt(3*time.Second, func() {
-					r.cutLinksFor(checkTime, func(first, second int) bool { return !isLinked(first, second) })
+					r.cutLinksFor(checkTime, func(first, second int) bool { return !network.isLinked(first, second) })
 				})
 				for _, subject := range r.nodes {
 					entry := fmt.Sprint("entry of ", subject.id)
