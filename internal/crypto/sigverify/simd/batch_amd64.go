@@ -124,18 +124,18 @@ func (w *workspace) verifyBatch(table *keyTable, checks []chain.SignatureCheck) 
 	w.collectPoints(checks)
 	keyCount := len(w.sums)
 	if w.findKeyRanges(table) {
-		plan := chooseWindowPlan(2*keyCount, len(checks))
+		plan := chooseWindowPlan(bytePlans, multipleCount*keyCount, len(checks))
 		if !w.sumScalars(checks, plan) || !w.decompressAll(&w.terms.points, w.encodings[:len(checks)]) {
 			return false
 		}
 		w.sumTableTerms(plan)
 		return w.hasSmallOrder()
 	}
-	lowPlan := chooseWindowPlan(keyCount, len(checks))
+	lowPlan := chooseWindowPlan(windowPlans, keyCount, len(checks))
 	if !w.sumScalars(checks, lowPlan) || !w.decompressTerms() {
 		return false
 	}
-	w.biasKeyScalars(lowPlan, chooseWindowPlan(keyCount, 0))
+	w.biasKeyScalars(lowPlan, chooseWindowPlan(windowPlans, keyCount, 0))
 	w.sumTerms(&w.terms)
 	return w.hasSmallOrder()
 }

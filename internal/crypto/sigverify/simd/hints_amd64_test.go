@@ -68,7 +68,7 @@ func TestHintsSaveSquareRootsAndChangeNoPoint(t *testing.T) {
 
 func TestRandomizersVaryInAtLeast63Bits(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
-	for _, plan := range windowPlans {
+	for _, plan := range slices.Concat(windowPlans, bytePlans) {
 		var first, digits halfScalar
 		varied := new(big.Int)
 		plan.drawRandomizer(random, &first)

@@ -6,26 +6,33 @@ import (
 	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
-// keyTable holds A and [2^128]A, decompressed, for -B and each fixed key A. A batch whose keys are
-// all in the table decompresses only its R points, and the two halves of each key's scalar become
-// two terms of one 128-bit multiplication. That halves the bucket sums and the doublings.
+// multipleShifts has the exponents n of the multiples [2^n]A that a keyTable holds.
+var multipleShifts = [multipleCount]int{0, 8, 128, 136}
+
+const multipleCount = 4
+
+// keyTable holds the multiples, decompressed, of -B and of each fixed key. A batch whose keys are all in the
+// table decompresses only its R points, and each key's scalar becomes four terms with 8 bits per lane, like a
+// randomizer. So all terms share their buckets, which leaves a quarter of the bucket sums and half of the doublings.
 type keyTable struct {
-	// pointIndexes maps an encoding to the index of A in points. [2^128]A follows it.
+	// pointIndexes maps an encoding to the index of its first multiple in points.
 	pointIndexes map[[32]byte]uint16
 	points       []affineBatch
 }
 
-// lastMultiples maps each key A of the last table with fixed keys to the encoding of [2^128]A. A stored map is
-// immutable. It saves a scalar multiplication for each key that remains when the validator set changes.
-var lastMultiples atomic.Pointer[map[chain.PublicKey]*[32]byte]
+// keyMultiples holds the encoding of each multiple of a key.
+type keyMultiples [multipleCount][32]byte
 
-// computeMultiple returns the encoding of [2^128]A, or nil if key is not on the curve.
-func computeMultiple(key chain.PublicKey) *[32]byte {
+// lastMultiples has the keys of the last table with fixed keys. A stored map is immutable.
+// It saves the doublings for each key that remains when the validator set changes.
+var lastMultiples atomic.Pointer[map[chain.PublicKey]*keyMultiples]
+
+// computeMultiples returns nil if key is not on the curve.
+func computeMultiples(key chain.PublicKey) *keyMultiples {
 	if last := lastMultiples.Load(); last != nil && (*last)[key] != nil {
 		return (*last)[key]
 	}
@@ -33,22 +40,30 @@ func computeMultiple(key chain.PublicKey) *[32]byte {
 	if err != nil {
 		return nil
 	}
-	factor, _ := scalar.NewFromCanonicalBytes([]byte{16: 1, 31: 0}) // 2^128 is canonical.
-	return (*[32]byte)(curve.NewCompressedEdwardsY().SetEdwardsPoint(point.Mul(point, factor)))
+	multiples := &keyMultiples{key}
+	for index := 1; index < multipleCount; index++ {
+		for range multipleShifts[index] - multipleShifts[index-1] {
+			point.Add(point, point)
+		}
+		(*curve.CompressedEdwardsY)(&multiples[index]).SetEdwardsPoint(point)
+	}
+	return multiples
 }
 
 // newKeyTable takes at most chain.MaxValidators keys. It omits those that are not on the curve.
 func newKeyTable(kernels *kernelSet, keys []chain.PublicKey) *keyTable {
-	table, multiples := &keyTable{pointIndexes: map[[32]byte]uint16{}}, map[chain.PublicKey]*[32]byte{}
+	table, multiplesByKey := &keyTable{pointIndexes: map[[32]byte]uint16{}}, map[chain.PublicKey]*keyMultiples{}
 	var encodings []*[32]byte
 	for _, key := range append([]chain.PublicKey{*negativeBasePoint}, keys...) {
-		if multiple := computeMultiple(key); multiple != nil {
-			table.pointIndexes[key], multiples[key] = uint16(len(encodings)), multiple
-			encodings = append(encodings, (*[32]byte)(&key), multiple)
+		if multiples := computeMultiples(key); multiples != nil {
+			table.pointIndexes[key], multiplesByKey[key] = uint16(len(encodings)), multiples
+			for index := range multiples {
+				encodings = append(encodings, &multiples[index])
+			}
 		}
 	}
 	if len(keys) != 0 {
-		lastMultiples.Store(&multiples)
+		lastMultiples.Store(&multiplesByKey)
 	}
 	d := &decompressor{kernelReference: kernelReference{kernels: kernels}}
 	if !d.decompressAll(&table.points, encodings) {
@@ -67,15 +82,19 @@ func (w *workspace) findKeyRanges(table *keyTable) bool {
 		if !found {
 			return false
 		}
-		w.ranges = append(w.ranges, termRange{&table.points[0], &w.tableScalars[0], int(index), int(index) + 2})
+		w.ranges = append(w.ranges, termRange{&table.points[0], &w.tableScalars[0], int(index), int(index) + multipleCount})
 	}
 	return true
 }
 
-// sumTableTerms is biasKeyScalars and sumTerms for a batch whose keys findKeyRanges has found.
+// sumTableTerms is biasKeyScalars and sumTerms for a batch whose keys findKeyRanges has found. plan is one of bytePlans.
 func (w *workspace) sumTableTerms(plan *windowPlan) {
+	bias := plan.bias | plan.bias<<8
 	for index, keyRange := range w.ranges {
-		w.sums[index].storeBiased(&w.tableScalars[keyRange.first], &w.tableScalars[keyRange.first+1], plan.bias, plan.bias)
+		scalars := (*[multipleCount]halfScalar)(w.tableScalars[keyRange.first:])
+		w.sums[index].storeBiased(&scalars[0], &scalars[2], bias, bias)
+		// The plan ignores the upper 8 bits of each lane.
+		scalars[1], scalars[3] = halfScalar{scalars[0][0] >> 8, scalars[0][1] >> 8}, halfScalar{scalars[2][0] >> 8, scalars[2][1] >> 8}
 	}
 	w.ranges = append(w.ranges, termRange{&w.terms.points[0], &w.terms.lowHalves[0], 0, w.terms.firstWide})
 	w.total = identityPoint

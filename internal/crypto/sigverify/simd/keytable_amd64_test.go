@@ -27,8 +27,8 @@ func TestTableFromReusedMultiplesEqualsANewOne(t *testing.T) {
 		lastMultiples.Store(nil)
 		expected := buildTable("new", keys[10:])
 		buildTable("previous", keys[:300])
-		multiple := computeMultiple(keys[10])
-		if !reflect.DeepEqual(buildTable("reused", keys[10:]), expected) || computeMultiple(keys[10]) != multiple {
+		multiple := computeMultiples(keys[10])
+		if !reflect.DeepEqual(buildTable("reused", keys[10:]), expected) || computeMultiples(keys[10]) != multiple {
 			t.Errorf("%s: the table differs from a new one, or has recomputed a multiple", set)
 		}
 	}

@@ -29,11 +29,11 @@ const (
 	laneOnes = 0x0001_0001_0001_0001
 )
 
-// windowPlan splits the 16 bits of a lane into windows of 2 to 8 bits.
+// windowPlan splits the 16 bits of a lane, or only its low 8, into windows of 2 to 8 bits.
 type windowPlan struct {
 	// windows start with the most significant.
 	windows []window
-	// bias has the top bit of every window set. It is below 2/3 * 2^64.
+	// bias has the top bit of every window set. It is below 2/3 * 2^64, also with a copy of 8 bits in the upper ones.
 	bias        uint64
 	bucketCount int
 	// randomizerMask has the bits of the last randomizerWindowCount windows.
@@ -46,6 +46,8 @@ var (
 		newWindowPlan(2, 2, 2, 2, 2, 2, 2, 2), newWindowPlan(3, 3, 3, 3, 2, 2), newWindowPlan(4, 4, 4, 4),
 		newWindowPlan(6, 5, 5), newWindowPlan(8, 8),
 	}
+	// bytePlans cover only the low 8 bits of a lane, for a keyTable.
+	bytePlans     = []*windowPlan{newWindowPlan(2, 2, 2, 2), newWindowPlan(3, 3, 2), newWindowPlan(4, 4), newWindowPlan(8)}
 	identityRow   = bucketRow(slices.Repeat([]bucket{{{1, 1, 1, 0}}}, laneCount))
 	identityPoint = singlePoint{{1, 1, 1, 0}}
 	// addendScales holds the factors 1, 1, 2 and 2d of an addend's coordinates.
@@ -59,7 +61,10 @@ var (
 )
 
 func newWindowPlan(widths ...uint8) *windowPlan {
-	plan, shift := &windowPlan{}, uint8(laneBits)
+	plan, shift := &windowPlan{}, uint8(0)
+	for _, width := range widths {
+		shift += width
+	}
 	for _, width := range widths {
 		shift -= width
 		next, rowCount := window{shift: shift, width: width, signBit: 1 << (shift + width - 1)}, 1<<(width-1)
@@ -93,11 +98,11 @@ func (p *windowPlan) drawRandomizer(random *rand.ChaCha8, digits *halfScalar) (l
 
 // chooseWindowPlan minimizes the time, counted in field multiplications of eight lanes: 7 per term and
 // window, 17 per bucket after a window's first, and about 24 per window for Horner's rule.
-func chooseWindowPlan(denseCount, randomizerCount int) *windowPlan {
+func chooseWindowPlan(plans []*windowPlan, denseCount, randomizerCount int) *windowPlan {
 	estimateCost := func(plan *windowPlan) int {
 		return (7*denseCount+24-17)*len(plan.windows) + 7*randomizerCount*plan.randomizerWindowCount + 17*plan.bucketCount
 	}
-	return slices.MinFunc(windowPlans, func(a, b *windowPlan) int { return estimateCost(a) - estimateCost(b) })
+	return slices.MinFunc(plans, func(a, b *windowPlan) int { return estimateCost(a) - estimateCost(b) })
 }
 
 // multiscalar holds the buckets and temporaries of one multiplication.
@@ -149,13 +154,16 @@ func (m *multiscalar) addHalves(plan *windowPlan, denseCount int, ranges ...term
 		m.sumWindow(&m.windowSums[index], &plan.windows[index], ranges[:rangeCount])
 	}
 	for lane := laneCount - 1; lane >= 0; lane-- {
+		previousShift := laneBits
 		for index := range plan.windows {
 			for coordinate := range m.windowSums[index] {
 				for limb := range limbCount {
 					m.windowSum[limb][coordinate] = m.windowSums[index][coordinate][limb][lane]
 				}
 			}
-			m.kernels.doubleAndAdd(&m.total, int(plan.windows[index].width), &m.windowSum, addendScales)
+			shift := int(plan.windows[index].shift)
+			m.kernels.doubleAndAdd(&m.total, previousShift-shift, &m.windowSum, addendScales)
+			previousShift = shift
 		}
 	}
 }
