@@ -3,6 +3,7 @@ package chain
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
 )
@@ -97,12 +98,12 @@ type Header struct {
 	Body     *HeaderBody
 	Creator  ValidatorIndex
 	Sequence uint32
+	// ID covers every field but Signature. Sign and the decoders set it. It is read as often as the fields above, so it shares their cache line.
+	ID Hash
+
 	// Previous is the id of the creator's unit at Sequence-1, or zero at sequence 0.
 	Previous  Hash
 	Signature Signature
-
-	// ID covers every field but Signature. Sign and the decoders set it.
-	ID Hash
 }
 
 // UnitIDPreimageSize is the size of the output of AppendUnitIDPreimage.
@@ -167,7 +168,8 @@ func ReadHeader(reader *codec.Reader, network *Network) *Header {
 
 // AppendHeaders appends a list of headers and writes each distinct body once.
 func AppendHeaders(buffer []byte, headers []*Header) []byte {
-	buffer = codec.AppendCount(buffer, len(headers))
+	// The estimate has two more bytes per header, for its body index and a longer sequence, and four bodies.
+	buffer = codec.AppendCount(slices.Grow(buffer, len(headers)*(MinHeaderFieldsSize+2)+min(len(headers), 4)*HeaderBodySize), len(headers))
 	bodyIndexes := map[Hash]int{}
 	index := 0
 	for position, header := range headers {

@@ -43,6 +43,9 @@ func (r *Replica) updateStandbyMode() {
 		} else if r.isReachable(peer) {
 			standbyWeight += weight
 		}
+		if 2*max(validatorWeight, standbyWeight) > r.validators.TotalWeight {
+			break
+		}
 	}
 	if standbyWeight != validatorWeight {
 		r.setStandbyMode(standbyWeight > validatorWeight)

@@ -18,7 +18,6 @@ import (
 
 // Unit is an accepted unit.
 type Unit struct {
-	chain.Header
 	// checkedBody provides the fields Panorama, Vote, Finalized, Proposal and Attestation.
 	*checkedBody
 	// PreviousUnit is nil at sequence 0.
@@ -27,6 +26,8 @@ type Unit struct {
 	Position uint32
 	// IsFork is set if the unit is not on its creator's first chain.
 	IsFork bool
+	// Header is last, because few passes over the units read its last fields.
+	chain.Header
 }
 
 // GetEntry returns the panorama entry that cites u.
@@ -89,6 +90,9 @@ type DAG struct {
 	spareSignatures []byte
 }
 
+// initialChainCapacity is the length up to which the chains share one allocation. It is no power of two, so that their ends use different cache sets.
+const initialChainCapacity = 40
+
 // New returns the empty DAG of the era that begins at start.
 func New(network *chain.Network, start *chain.EraStart, schedule LeaderSchedule) *DAG {
 	count := network.Validators.Len()
@@ -101,6 +105,10 @@ func New(network *chain.Network, start *chain.EraStart, schedule LeaderSchedule)
 		blocks: map[chain.Hash]*Block{genesis.ID: genesis}, windows: map[*Unit]*WindowCertificate{},
 		bases:         map[*Unit]*Panorama{},
 		panoramaCache: newPanoramaCache(count), lastWindows: make([]*WindowCertificate, count),
+	}
+	chainMemory := make([]*Unit, count*initialChainCapacity)
+	for index := range graph.chains {
+		graph.chains[index] = chainMemory[index*initialChainCapacity:][:0:initialChainCapacity]
 	}
 	for index, standing := range start.Standings {
 		if standing.Banned {

@@ -237,8 +237,11 @@ func (s *Store) SaveCheckpoint(checkpoint *chain.Checkpoint) error {
 	s.heaviestCertificates.CloneCertificates()
 	s.mutex.Lock()
 	s.checkpoint = checkpoint
+	// The next era soon replaces those of this one.
 	for position, certificate := range s.recentCertificates {
-		s.recentCertificates[position] = certificate.Clone()
+		if certificate.Headers[0].Body.Era < checkpoint.Block.Era {
+			s.recentCertificates[position] = certificate.Clone()
+		}
 	}
 	s.mutex.Unlock()
 	return s.pruneSegments()

@@ -29,6 +29,10 @@ func (l *Log) retainBatch() {
 	if body := l.batch[batchHeaderSize:]; l.liveRecords == nil || len(l.liveRecords)+len(body) > maxCompactedBytes {
 		l.liveRecords = nil
 	} else {
+		if len(l.liveRecords)+len(body) > cap(l.liveRecords) {
+			// append would grow it by only a quarter.
+			l.liveRecords = slices.Grow(l.liveRecords, 2*len(l.liveRecords)+len(body))
+		}
 		l.liveRecords = append(l.liveRecords, body...)
 	}
 }
