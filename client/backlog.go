@@ -12,9 +12,9 @@ import (
 
 const (
 	// The limits of nodeWindow.size. maxWindow is below the number of open transfers that a node allows a stream.
-	minWindow     = 32
+	minWindow, maxWindow = 32, 28000
+	// initialWindow is the first value of nodeWindow.idleSize.
 	initialWindow = 4096
-	maxWindow     = 28000
 	// windowGrowth is added per final result while half of the window is in use, and windowDecrease subtracted per timeout.
 	windowGrowth, windowDecrease = 2, 8
 	// One retry delay after a refusal, a node gets one in probeDivisor more transfers than
@@ -26,8 +26,9 @@ const (
 
 // nodeWindow limits the open attempts at one node. The submitter's mutex guards it.
 type nodeWindow struct {
-	attemptCount, size int
-	minLatency         time.Duration // It covers the results since the last timeout.
+	// Results open size. idleSize also applies outside an overload: in one, a node without results may be full or silent.
+	attemptCount, size, idleSize int
+	minLatency                   time.Duration // It covers the results since the last timeout.
 	// At refusedAt the node lacked capacity, held heldCount transfers, and asked for a wait of retryDelay.
 	refusedAt  time.Time
 	heldCount  int
@@ -38,13 +39,18 @@ type nodeWindow struct {
 func (w *nodeWindow) recordResult(latency, availableTime time.Duration) {
 	w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
 	if 2*w.attemptCount >= w.size && latency-w.minLatency < availableTime/4 {
-		w.size = min(w.size+windowGrowth, maxWindow)
+		w.size = min(max(w.size, min(w.attemptCount, w.idleSize))+windowGrowth, maxWindow)
 	}
 }
 
+// recordTimeout shrinks the window, because the node still holds the transfer.
+func (w *nodeWindow) recordTimeout() {
+	w.size, w.idleSize, w.minLatency = max(w.size-windowDecrease, minWindow), w.idleSize-windowDecrease, 0
+}
+
 // hasSpace ignores refusals for a submission with a refusal limit, which would otherwise end only at its timeout.
-func (w *nodeWindow) hasSpace(next *submission, now time.Time) bool {
-	if w.attemptCount >= w.size {
+func (w *nodeWindow) hasSpace(next *submission, now time.Time, isOverloaded bool) bool {
+	if w.attemptCount >= w.size && (isOverloaded || w.attemptCount >= w.idleSize) {
 		return false
 	}
 	if w.refusedAt.IsZero() || next.maxRefusals > 0 || w.attemptCount < w.heldCount {
@@ -56,11 +62,13 @@ func (w *nodeWindow) hasSpace(next *submission, now time.Time) bool {
 
 func (s *submitter) isOverloaded(now time.Time) bool { return now.Sub(s.blockedAt) < blockedDuration }
 
-// recordOverload counts a refusal for lack of capacity.
+// recordOverload counts a refusal for lack of capacity. A node that holds transfers keeps its rank, because its share of the blocks follows its use.
 func (s *submitter) recordOverload(target *node, retryAfter time.Duration) {
 	target.refusedAt, target.heldCount = time.Now(), target.attemptCount
 	target.retryDelay = max(s.retryDelay, min(retryAfter, maxRetryAfter), s.hedging.median/2)
-	target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
+	if target.attemptCount == 0 {
+		target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
+	}
 }
 
 func (s *submitter) moveToBacklog(waiting *submission) {
@@ -96,19 +104,13 @@ func (s *submitter) sendBacklog(now time.Time) {
 
 // findSpace returns the target of next if that has space. Otherwise it moves the route to a preferred node with space, or returns nil.
 func (s *submitter) findSpace(next *submission, now time.Time) *node {
-	target := s.selectTarget(next, now)
-	if target.progressAt.IsZero() && s.isOverloaded(now) && s.hedging.sampleCount > 0 {
-		target.size = minWindow // Other nodes have results, and this one may be silent.
-	}
-	if target.hasSpace(next, now) {
+	hasSpace := func(candidate *node) bool { return candidate.hasSpace(next, now, s.isOverloaded(now)) }
+	if target := s.selectTarget(next, now); hasSpace(target) {
 		return target
 	}
 	s.rankNodes(now)
-	found := findUsableNode(s.entries.preferred, now, func(candidate *node) bool { return candidate.hasSpace(next, now) })
+	found := findUsableNode(s.entries.preferred, now, hasSpace)
 	if found != nil {
-		if found.attemptCount == 0 && now.Sub(target.refusedAt) < probeInterval {
-			found.size = minWindow // This node may be full too, or silent, so only results open its window.
-		}
 		next.route.entry, next.route.enteredAt = found, now
 	}
 	return found

@@ -154,6 +154,11 @@ func (s *submitter) resolveClaims(group *claimGroup, claimant, leader *node, isF
 	}
 }
 
+// hasClaim reports whether a claim of the submission waits for its proof.
+func (s *submission) hasClaim() bool {
+	return slices.ContainsFunc(s.attempts, func(open *attempt) bool { return open.group != nil })
+}
+
 // isProvisional reports whether the attempt's claim is provisional. A final one detaches the attempt from its stream.
 func (a *attempt) isProvisional() bool { return a.stream != nil }
 

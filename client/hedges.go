@@ -19,6 +19,11 @@ const (
 // results has a backlog, which copies would only lengthen; that postpones the hedge.
 func (s *submitter) getHedgeTime(sent *submission) time.Time {
 	delay := s.hedging.getDelay(sent.hedgeCount, sent.threshold)
+	if sent.hasClaim() {
+		delay *= 2 // Unless its node lies or its block loses, no copy can be quicker.
+	} else if sent.sentAt.Sub(s.earlyResultAt) < delay && sent.hedgeCount == 0 {
+		delay = delay * 2 / 3 // A provisional result takes half as long as a final one.
+	}
 	return sent.sentAt.Add(min(max(delay, max(sent.entry.progressAt.Sub(sent.sentAt), 0)+delay/2), maxPostponedDelays*delay))
 }
 
@@ -59,8 +64,11 @@ func (s *submitter) leaveLateNode(late *submission, now time.Time) {
 			entry.pauseRequests(2 * s.hedging.delay)
 			entry.isOnlyLate.Store(true)
 		}
-		for _, open := range stream.written {
-			if open.submission.entry == entry && s.hedges.tokens >= 1 {
+		// The open attempts of a silent node are its latest ones. Each is examined once, oldest first.
+		stream.leftTag = max(stream.leftTag, stream.nextTag-uint64(len(stream.written)))
+		for ; stream.leftTag < stream.nextTag && s.hedges.tokens >= 1; stream.leftTag++ {
+			s.scannedCount++
+			if open := stream.written[stream.leftTag]; open != nil && open.submission.entry == entry && open.group == nil {
 				s.sendHedge(open.submission, now)
 			}
 		}

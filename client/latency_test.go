@@ -27,6 +27,8 @@ const (
 	// modelWarmup precedes the measured transfers, and modelFaultTime is the time of a scenario's fault.
 	modelWarmup    = 3 * time.Second
 	modelFaultTime = modelWarmup + time.Second
+	// maxScansPerCopy allows one for the message of a copy, and one for the departure from a silent node.
+	maxScansPerCopy = 2
 )
 
 // latencyScenario is an open load on a networkModel. With no fault, its latency is 150 to 210 ms.
@@ -34,6 +36,11 @@ type latencyScenario struct {
 	name string
 	// rate is in transfers per second, and senderCount the size of their Zipf distribution. 0 selects 3,000 and 1 million.
 	rate, senderCount int
+	// burstRate, if it is set, replaces rate after the warm-up, and loadDuration replaces the flag -model-duration.
+	burstRate    int
+	loadDuration time.Duration
+	// nodeCount defaults to modelNodeCount.
+	nodeCount int
 	// lifetime is the time until a transfer expires and is signed again. 0 selects an hour.
 	lifetime       time.Duration
 	configureModel func(*networkModel)
@@ -59,6 +66,8 @@ type latencyReport struct {
 	// usedNodeCount is the number of nodes that together received nine tenths of the copies.
 	usedNodeCount    int
 	expiryProofCount int
+	// scansPerTransfer includes the warm-up.
+	scansPerTransfer float64
 }
 
 func (r *latencyReport) getPercentile(percent float64) time.Duration {
@@ -85,7 +94,7 @@ func (s *latencyScenario) startModel(ctx context.Context) (model *networkModel, 
 	if s.configureModel != nil {
 		s.configureModel(model)
 	}
-	for index := range modelNodeCount {
+	for index := range cmp.Or(s.nodeCount, modelNodeCount) {
 		host, created := fmt.Sprint("127.0.0.1:", 1+index), &modelNode{delay: time.Duration(1+index%3) * time.Millisecond}
 		if s.configureNode != nil {
 			s.configureNode(index, created)
@@ -126,8 +135,14 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 	var mutex sync.Mutex
 	var open sync.WaitGroup
 	random, start, copyCount := rand.New(rand.NewPCG(1, 1)), time.Now(), 0
-	for index := 0; time.Since(start) < modelWarmup+*modelDuration; index++ {
-		offset := (time.Duration(index) * time.Second / time.Duration(cmp.Or(s.rate, 3000))).Truncate(time.Millisecond)
+	loadEnd := modelWarmup + cmp.Or(s.loadDuration, *modelDuration)
+	for index := 0; time.Since(start) < loadEnd; index++ {
+		rate := time.Duration(cmp.Or(s.rate, 3000))
+		offset := time.Duration(index) * time.Second / rate
+		if s.burstRate != 0 && offset > modelWarmup {
+			offset = modelWarmup + (offset-modelWarmup)*rate/time.Duration(s.burstRate)
+		}
+		offset = offset.Truncate(time.Millisecond)
 		time.Sleep(time.Until(start.Add(offset)))
 		sender := int(math.Pow(float64(1+cmp.Or(s.senderCount, 1_000_000)), random.Float64()))
 		signed := Transfer{Sender: Address{byte(sender), byte(sender >> 8), byte(sender >> 16)}, Amount: 1, PaymentID: uint64(index)}
@@ -159,11 +174,12 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 	report.duration = time.Since(start)
 	expectReleased(t, client)
 	client.Close()
+	report.scansPerTransfer = float64(client.submitter.scannedCount) / float64(client.submitter.lastSequence)
 	cancel()
 	time.Sleep(time.Minute) // Every goroutine of the bubble must end.
 	model.mutex.Lock()
 	defer model.mutex.Unlock()
-	report.messagesPerSecond = float64(model.messageCount) / (modelWarmup + *modelDuration).Seconds()
+	report.messagesPerSecond = float64(model.messageCount) / loadEnd.Seconds()
 	slices.Sort(report.latencies)
 	report.copiesPerTransfer, report.usedNodeCount = float64(copyCount)/float64(len(report.latencies)),
 		countUsedNodes(nodes)
@@ -244,6 +260,10 @@ func listLatencyScenarios() []latencyScenario {
 		{name: "overload", rate: 4000, configureModel: limitCapacity, maxP99: 4 * time.Second, maxCopiesPerTransfer: 1.2},
 		// 72,000 transfers take 24 s of full blocks.
 		{name: "the backlog outlasts the expiry", rate: 9000, lifetime: 8 * time.Second, configureModel: limitCapacity, maxDuration: 28 * time.Second},
+		// Full blocks carry 14,100 transfers/s, and a node that was idle has space for a few dozen.
+		{name: "the burst", burstRate: 15000, loadDuration: 12 * time.Second, maxP99: 4 * time.Second, maxCopiesPerTransfer: 1.35, configureModel: func(model *networkModel) {
+			model.roundTime, model.transferTime, model.blockCapacity, model.followsShares = 60*millisecond, 58*time.Microsecond, 4700, true
+		}},
 		{name: "overload with the hostile mix", rate: 4000, configureModel: limitCapacity, configureNode: configureHostileMix,
 			maxP90: 4500 * millisecond, maxP99: 10 * time.Second},
 	}
@@ -273,11 +293,14 @@ func checkRun(t *testing.T, scenario *latencyScenario) latencyReport {
 	var report latencyReport
 	synctest.Test(t, func(t *testing.T) { report = scenario.runLoad(t) })
 	p90, p99 := report.getPercentile(90), report.getPercentile(99)
-	t.Logf("%s: %d proofs of expiry, p50 %s, p90 %s, p99 %s, max %s, duration %s, %.3f copies per transfer, %d nodes, %.0f messages/s", scenario.name, report.expiryProofCount,
+	t.Logf("%s: %d proofs of expiry, p50 %s, p90 %s, p99 %s, max %s, duration %s, %.3f copies per transfer, %d nodes, %.0f messages/s, %.1f scans", scenario.name, report.expiryProofCount,
 		report.getPercentile(50), p90, p99, report.getPercentile(100), report.duration, report.copiesPerTransfer, report.usedNodeCount,
-		report.messagesPerSecond)
+		report.messagesPerSecond, report.scansPerTransfer)
 	if report.expiryProofCount > len(report.latencies)/20 {
 		t.Errorf("%d of %d transfers needed a proof of expiry, expected at most 5%%", report.expiryProofCount, len(report.latencies))
+	}
+	if report.scansPerTransfer > maxScansPerCopy*report.copiesPerTransfer {
+		t.Errorf("searches examined %.1f attempts per transfer, expected at most %d per copy", report.scansPerTransfer, maxScansPerCopy)
 	}
 	if report.usedNodeCount < scenario.minUsedNodeCount || report.duration > cmp.Or(scenario.maxDuration, report.duration) ||
 		report.copiesPerTransfer > cmp.Or(scenario.maxCopiesPerTransfer, math.Inf(1)) ||

@@ -2,9 +2,11 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"slices"
@@ -47,6 +49,8 @@ type networkModel struct {
 	roundTime, transferTime time.Duration
 	blockCapacity           int
 	poolCapacity            int
+	// If followsShares is set, updateLimits replaces poolCapacity, and a node's transfers miss one block in missedBlockPeriod.
+	followsShares bool
 
 	mutex        sync.Mutex
 	nodes        map[string]*modelNode
@@ -63,6 +67,35 @@ type modelNode struct {
 	// delay is added to each transfer and to each result.
 	delay                    time.Duration
 	heldCount, receivedCount int
+	// orderedCounts has the node's transfers in the recent blocks, by height modulo its length.
+	orderedCounts          [4]int
+	forwardLimit, capacity int
+}
+
+const missedBlockPeriod = 5
+
+// updateLimits applies the rules of the real pool: the limits follow a node's share of the recent blocks, with headroom while those have space.
+func (m *networkModel) updateLimits(height Height) {
+	sumCounts := func(member *modelNode) (sum int) {
+		for _, count := range member.orderedCounts {
+			sum += count
+		}
+		return sum
+	}
+	totalCount := 1
+	for _, member := range m.nodes {
+		totalCount += sumCounts(member)
+	}
+	free := max(0, 1-float64(totalCount)/4/float64(m.blockCapacity)/0.85)
+	headroom := int(float64(m.blockCapacity) * free * free)
+	for _, member := range m.nodes {
+		share := max(1+m.blockCapacity/len(m.nodes), sumCounts(member)*m.blockCapacity/totalCount)
+		member.capacity, member.forwardLimit = share*(modelFinalityRounds+2)+4*headroom, share+share/4+headroom
+		member.forwardLimit = max(member.forwardLimit, min(member.heldCount-modelFinalityRounds*share, m.blockCapacity)/3)
+		if member.orderedCounts[height%4] = 0; rand.N(missedBlockPeriod) == 0 {
+			member.forwardLimit = 0
+		}
+	}
 }
 
 // modelCopy is a transfer that a node holds.
@@ -95,10 +128,15 @@ func (m *networkModel) runRounds(ctx context.Context) {
 
 func (m *networkModel) buildBlock(height Height) (transferCount int) {
 	now := time.Now()
+	if m.followsShares {
+		m.updateLimits(height)
+	}
 	for _, held := range m.pending {
 		isForwarded := held.holder.behavior == behaviorHonest && held.arrivedAt.Before(now) && held.expiresAt.After(now.Add(modelExpiryMargin))
+		isForwarded = isForwarded && (!m.followsShares || held.holder.orderedCounts[height%4] < held.holder.forwardLimit)
 		if isForwarded && transferCount < m.blockCapacity && m.heights[held.paymentID] == 0 {
 			m.heights[held.paymentID] = height
+			held.holder.orderedCounts[height%4]++
 			transferCount++
 		}
 	}
@@ -152,7 +190,7 @@ func (m *networkModel) admitTransfers(
 			continue
 		case holder.behavior == behaviorNoQuorum:
 			refusal.Reason = api.ReasonNoQuorum
-		case holder.heldCount >= m.poolCapacity:
+		case holder.heldCount >= cmp.Or(holder.capacity, m.poolCapacity):
 			refusal.Reason = api.ReasonOverloaded
 		default:
 			holder.heldCount++

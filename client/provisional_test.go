@@ -156,3 +156,48 @@ func TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock(t *testing.T) {
 		})
 	}
 }
+
+func TestHedgeWaitsForATransferThatIsInABlock(t *testing.T) {
+	const hedgeDelay, reportDelay = 600 * time.Millisecond, 900 * time.Millisecond
+	for name, test := range map[string]struct {
+		hasClaim, hadEarlyResult bool
+		finalDelay               time.Duration
+		// expectedHedgeTime is 0 for no hedge.
+		expectedHedgeTime time.Duration
+	}{
+		"no provisional results":     {finalDelay: reportDelay, expectedHedgeTime: hedgeDelay},
+		"missing provisional result": {hadEarlyResult: true, finalDelay: reportDelay, expectedHedgeTime: hedgeDelay * 2 / 3},
+		"slow proof":                 {hadEarlyResult: true, hasClaim: true, finalDelay: reportDelay},
+		"false provisional result":   {hadEarlyResult: true, hasClaim: true, finalDelay: time.Minute, expectedHedgeTime: 2 * hedgeDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				ledger := rpctest.NewChain(t, "test")
+				var hedgeTime atomic.Int64
+				start := time.Now()
+				entry := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+					time.AfterFunc(test.finalDelay, func() { ledger.Submit(ctx, request, deliver) })
+				}}
+				other := &faultyBackend{Chain: ledger, submit: func(context.Context, *api.SubmitRequest, func([]api.Result)) {
+					hedgeTime.CompareAndSwap(0, int64(time.Since(start)))
+				}}
+				client, _ := startClient(t, ledger, Config{}, entry, other)
+				preferFirstNode(client)
+				s := client.submitter
+				if s.hedging.delay = hedgeDelay; test.hadEarlyResult {
+					s.earlyResultAt = start
+				}
+				results := submitAsync(client, signTransfer(ledger, 0, 0, 1), SubmitOptions{})
+				if time.Sleep(time.Millisecond); test.hasClaim {
+					s.mutex.Lock()
+					s.handleProvisionalClaim(s.streams[findNode(client, 0)].written[0], &api.ProvisionalResult{Outcome: Applied, Height: 1})
+					s.mutex.Unlock()
+				}
+				expectResult(t, <-results, StatusFinal, "")
+				if elapsed := time.Duration(hedgeTime.Load()); elapsed != test.expectedHedgeTime {
+					t.Errorf("the hedge was sent after %s, expected %s, where 0 means none", elapsed, test.expectedHedgeTime)
+				}
+			})
+		})
+	}
+}

@@ -52,7 +52,8 @@ type submitStream struct {
 	// queue holds the unwritten attempts in order, and closed ones that are skipped.
 	queue   []*attempt
 	written map[uint64]*attempt
-	nextTag uint64
+	// nextTag is that of the next attempt. The attempts below leftTag have left the node while it was silent.
+	nextTag, leftTag uint64
 }
 
 func (s *submitter) enqueueAttempt(queued *attempt) {
@@ -195,7 +196,7 @@ func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, call
 				return err
 			}
 		}
-		if len(message.GetTransfers()) < maxBatchCount*transfer.Size {
+		if interval > 0 {
 			_ = waitForDuration(ctx, interval) // The loop checks ctx.
 		}
 	}
@@ -216,18 +217,24 @@ func (s *submitter) retireStream(stream *submitStream) bool {
 func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) (*bulrushv1.SubmitStreamRequest, time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	withPath, withProofs := !s.client.skipProofs, s.usesInlineProofs()
+	for len(stream.queue) > 0 && stream.queue[0].isClosed {
+		stream.queue[0], stream.queue = nil, stream.queue[1:]
+	}
+	if len(stream.queue) == 0 {
+		return nil, 0
+	}
+	head, withPath, withProofs := stream.queue[:min(len(stream.queue), maxBatchCount)], !s.client.skipProofs, s.usesInlineProofs()
 	message := &bulrushv1.SubmitStreamRequest{
 		FirstTag: stream.nextTag, WithPath: withPath, WithSummitProofs: withProofs, WithProvisionalResults: withPath && !withProofs,
-		Transfers: make([]byte, 0, min(len(stream.queue), maxBatchCount)*transfer.Size),
+		Transfers: make([]byte, 0, len(head)*transfer.Size), ThresholdPercent: uint32(head[0].submission.threshold),
 	}
 	var deadline time.Time
-	stream.queue = slices.DeleteFunc(stream.queue, func(queued *attempt) bool {
+	kept := slices.DeleteFunc(head, func(queued *attempt) bool {
 		current := queued.submission
-		if queued.isClosed || len(message.Transfers) == cap(message.Transfers) || (len(message.Transfers) > 0 && uint32(current.threshold) != message.ThresholdPercent) {
+		if queued.isClosed || uint32(current.threshold) != message.ThresholdPercent {
 			return queued.isClosed
 		}
-		message.Transfers, message.ThresholdPercent = current.transfer.Append(message.Transfers), uint32(current.threshold)
+		message.Transfers = current.transfer.Append(message.Transfers)
 		if current.deadline.After(deadline) {
 			deadline = current.deadline
 		}
@@ -235,10 +242,15 @@ func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) (*
 		stream.nextTag++
 		return true
 	})
-	if len(message.Transfers) == 0 {
-		return nil, 0
-	}
+	// The attempts of other thresholds move to the end of head, so that the rest of the queue stays where it is.
+	takenCount := len(head) - len(kept)
+	copy(head[takenCount:], kept)
+	clear(head[:takenCount])
+	stream.queue, s.scannedCount = stream.queue[takenCount:], s.scannedCount+len(head)
 	message.TimeoutMs = convert.ToMilliseconds(min(max(time.Until(deadline), time.Millisecond), api.MaxTimeout))
+	if len(head) == maxBatchCount {
+		return message, 0
+	}
 	return message, min(max(s.hedging.delay/batchIntervalsPerHedge, minBatchInterval), maxBatchInterval)
 }
 

@@ -100,8 +100,10 @@ type submitter struct {
 	validatorSearchAt time.Time
 	hedging           hedgePolicy
 	stats             Stats
-	completions       []*submission
-	isClosed          bool
+	// scannedCount counts the attempts that searches have examined. It is proportional to the number of copies.
+	scannedCount int
+	completions  []*submission
+	isClosed     bool
 }
 
 func newSubmitter(client *Client, config Config) *submitter {
@@ -222,7 +224,7 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 	defer s.unlockAndDeliverResults()
 	for _, open := range submissions {
 		if open.route != nil && open.entry != nil && reason == ReasonTimeout && open.threshold <= DefaultThreshold {
-			open.entry.size, open.entry.minLatency = max(open.entry.size-windowDecrease, minWindow), 0 // The node still holds the transfer.
+			open.entry.recordTimeout()
 		}
 		switch {
 		case open.route == nil:
