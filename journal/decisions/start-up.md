@@ -109,3 +109,36 @@ After a long catch-up, an early grant would also make the validator fetch the un
 | More frequent flushes of the ledger | They shorten the replay, and every round pays for them. |
 | A shorter wait for the remaining peers | It is 2 s of every power loss, and the only guard against a disk image in a stall. |
 | Pacing the downloads further | Servers already limit old blocks to 176 MiB/s in all, at which 51 absences of 250 s take 19 of the 30 s. |
+
+## Third pass: work that grew with the delay
+
+A power loss of 300 validators took 14.6 s, and 1,000 validators that were attacked before they had connected did not recover.
+We expected the handshakes' cryptography, the replay of the log, or the 5 s after which an era counts as blocked. It was none of them: a majority without leases resumes at once.
+
+Loopback hides the cause, because its packets are almost free. So we charged each packet 300 µs, with `tc` filters in a network namespace, and started 75 validators on 4 cores.
+That has the testbed's 700 connections per core and its cost per packet. Costs per validator weigh four times as much. A connection that needs 21 packets took 36 to 52:
+
+| work | per pair of validators | why |
+| --- | --- | --- |
+| Relayed start-up queries | 2 to 9 messages, half of them with a signature | They began after 1 s without a response, which is normal while the cores are busy with handshakes. |
+| Repeated queries and their responses | 1 to 7 messages | The same |
+| Statements of a link shortage, and their retractions | 1 to 2 | They began after 3 s without a quorum. |
+| Read indexes of stale nodes | 1 to 14, and 12 in one stall of a running network | Every validator queried every other, every 0.5 s. That kept the rounds slow, and so the nodes stale: a pause of 3 s became a stall of 20. |
+| Faulting in the heap | Over half of all CPU time in the first 6 s | A starting node always waits for its core, which is the sign of a shared one. |
+
+Each of the first four is a remedy for a missing link or a wrong clock at one node, and a second source of overload when all nodes apply it.
+
+| change | own effect, one run each unless a range is given |
+| --- | --- |
+| Those three kinds of message wait while new peers keep arriving. Each first connection or response postpones them by 150 ms, to at most 2 s ahead. | 45 packets per pair became 28, and 17.2 s became 14.8. |
+| The heap is faulted in after the catch-up. | 17.2 s became 14.4, measured without any faulting in. |
+| A starting node sends the end of its handshake with its query, the last acknowledgment of TCP's handshake travels with the preamble, and a redundant dial ends with a reset. | About 2 packets per pair. Crossed handshakes rose from 5 to 14%. |
+| All validators renew their state through the same twelve collectors, which each serve many nonces with one query. | At most 12 collections at once instead of 300. No later run had a storm. |
+
+Until the median validator voted again, alternately, in seconds: 16.4, 11.6 and 14.5 before, and 11.7, 9.4 and 11.4 after.
+
+| not built | why not |
+| --- | --- |
+| Refusing a crossed dial before TLS | It saves at most a tenth of the connection work, and a paused holder could delay its standby's connections. |
+| The start-up query as a datagram | A path needs a probe and its acknowledgment first, which cost as many packets as TCP's acknowledgments. |
+| A backoff for renewals | The first wave alone takes the testbed's cores for 2 s, and a node with a fast clock needs one every 7 s. |
