@@ -21,7 +21,7 @@ for platform in "${platforms[@]}"; do
   name=bulrush-$version-${platform/\//-}
   mkdir "$staging_directory/$name"
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -buildvcs=true -trimpath -o "$staging_directory/$name/" ./cmd/bulrush
-  git ls-files -z -- ':(glob)*.md' docs deploy examples journal scenarios '*.proto' internal/payments/proof/testdata |
+  git ls-files -z -- ':(glob)*.md' docs deploy examples journal scenarios typescript '*.proto' internal/payments/proof/testdata |
     tar -c --null -T - | tar -x -C "$staging_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
   archives+=("$name.tar.gz")
