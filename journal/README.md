@@ -164,6 +164,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Silent nodes and short timeouts defeated the client's windows](bugs/overloaded-client-windows.md)
 - [One slow clock in a bare quorum made every round longer than the last](bugs/slow-clock-in-a-bare-quorum.md)
 - [A change of a node's role dropped the transfers that it had accepted](bugs/role-change-dropped-the-pool.md)
+- [A standby that connected first kept its validator from signing](bugs/standby-displaced-a-first-home.md)
 - [A restored archive sometimes catches up slowly](bugs/restored-archive-catches-up-slowly.md)
 - [`refused` beside `final` in one response](bugs/duplicates-in-a-request.md)
 - [A payload was taken for a frame of the block store](bugs/embedded-frames.md)

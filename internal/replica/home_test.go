@@ -43,7 +43,7 @@ func TestRestartKeepsTheHomeIDAndDrawsAToken(t *testing.T) {
 		second.completeStartup()
 		before, after := first.getHost().identity, second.getHost().identity
 		if after.HomeID != before.HomeID || after.Token == before.Token || !second.signing.MaySign() {
-			t.Errorf("identity is %x after %x with %+v, expected the same home, another token and a resumption", after, before, second.GetLeaseStatus())
+			t.Errorf("identity is %v after %v with %+v, expected the same home, another token and a resumption", after, before, second.GetLeaseStatus())
 		}
 		first = second
 	}

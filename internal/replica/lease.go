@@ -22,7 +22,7 @@ func (r *Replica) openSigning(home signing.Home, start *chain.EraStart) {
 }
 
 func (r *Replica) announceIdentity() {
-	r.config.Connections.SetIdentity(transport.Identity{HomeID: r.signing.GetHome().ID, Token: r.signing.GetToken()})
+	r.config.Connections.SetIdentity(transport.Identity{HomeID: r.signing.GetHome().ID, Token: r.signing.GetToken(), HasOverride: r.signing.HadOverride()})
 }
 
 // announceLeases tells the transport and the pool of requests of the leases of start.

@@ -85,6 +85,8 @@ type Machine struct {
 	home   Home
 	token  chain.LeaseToken
 	start  *chain.EraStart
+	// hadOverride is Home.HasOverride at the time when token was drawn.
+	hadOverride bool
 	// hasSigned is set from the first use of GetSigner's result until the process stops being the signer.
 	hasSigned bool
 	// hasTakeOverOrder is Config.TakesOver until a grant.
@@ -123,7 +125,7 @@ type observation struct {
 func NewMachine(config Config, home Home, start *chain.EraStart, now time.Duration) *Machine {
 	m := &Machine{
 		config: config, random: rand.New(rand.NewChaCha8(config.Seed)), state: StateStandby, home: home, start: start,
-		hasTakeOverOrder: config.TakesOver, reports: make(reports, config.Network.Validators.Len()),
+		hadOverride: home.HasOverride, hasTakeOverOrder: config.TakesOver, reports: make(reports, config.Network.Validators.Len()),
 		progress: observation{time: now}, holderActivity: observation{time: now},
 	}
 	m.token = m.drawID()
@@ -161,6 +163,9 @@ func (m *Machine) GetHome() Home { return m.home }
 
 // GetToken returns the token of the process. It changes only together with the home id.
 func (m *Machine) GetToken() chain.LeaseToken { return m.token }
+
+// HadOverride reports whether the home had an override when the token was drawn. So it changes only with the token.
+func (m *Machine) HadOverride() bool { return m.hadOverride }
 
 // GetSigner returns the signer of units, endorsements, tips and shards, or nil unless MaySign.
 func (m *Machine) GetSigner() chain.Signer {
@@ -251,7 +256,7 @@ func (m *Machine) checkForeignUnit(unit unitPosition) {
 // abandonHomeID makes the process a standby of its former home. The new token cannot win with an earlier request.
 func (m *Machine) abandonHomeID() {
 	m.home, m.token, m.request = Home{ID: m.drawID(), LacksUnits: true}, m.drawID(), nil
-	m.output.Home = &m.home
+	m.output.Home, m.hadOverride = &m.home, false
 }
 
 func (m *Machine) setState(state State) {

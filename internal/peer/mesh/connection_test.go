@@ -271,7 +271,7 @@ func TestHandshakeLayouts(t *testing.T) {
 	if encoded := hex.EncodeToString(sent.encodePreamble()); encoded != expectedPreamble {
 		t.Errorf("preamble is %s, expected %s", encoded, expectedPreamble)
 	}
-	const expectedHello = "0100002c" + "01000000000000000000000000000000" + "02000000000000000000000000000000" + "0000000000000005" + "03613a31"
+	const expectedHello = "0100002d" + "01000000000000000000000000000000" + "02000000000000000000000000000000" + "00" + "0000000000000005" + "03613a31"
 	if encoded := hex.EncodeToString(hello{identity: newIdentity(1, 2), session: 5, record: "a:1"}.encodeFrame()); encoded != expectedHello {
 		t.Errorf("hello is %s, expected %s", encoded, expectedHello)
 	}

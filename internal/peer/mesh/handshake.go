@@ -20,7 +20,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-const maxHelloSize = 32 + 8 + 2 + maxAddressRecordSize
+const maxHelloSize = 32 + 1 + 8 + 2 + maxAddressRecordSize
 
 // buildTLSConfig returns the configuration of both ends. The certificate only
 // carries the key: its names, dates and signature are never checked, so the
@@ -164,7 +164,7 @@ func (m *Mesh) exchangeHellos(link *connection, isLocalArbiter bool) (hello, err
 }
 
 func (h hello) encodeFrame() []byte {
-	body := binary.BigEndian.AppendUint64(slices.Concat(h.identity.HomeID[:], h.identity.Token[:]), h.session)
+	body := binary.BigEndian.AppendUint64(codec.AppendBool(slices.Concat(h.identity.HomeID[:], h.identity.Token[:]), h.identity.HasOverride), h.session)
 	body = codec.AppendPrefixed(body, []byte(h.record))
 	return append(appendFrameHeader(nil, frameHello, len(body)), body...)
 }
@@ -185,6 +185,7 @@ func readHello(source io.Reader) (hello, error) {
 	var received hello
 	reader.ReadInto(received.identity.HomeID[:])
 	reader.ReadInto(received.identity.Token[:])
+	received.identity.HasOverride = reader.ReadBool()
 	received.session, received.record = reader.ReadUint64(), string(reader.ReadPrefixed(maxAddressRecordSize))
 	return received, reader.Finish()
 }

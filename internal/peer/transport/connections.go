@@ -10,16 +10,18 @@ import (
 type Identity struct {
 	// HomeID is that of the process's home, and Token exists only in its memory.
 	HomeID, Token [16]byte
+	// HasOverride is set if the home may resume a lease that does not name it, as the first home of a key may.
+	HasOverride bool
 }
 
 // computeRank orders processes by their claim to the connection of a key whose lease names holder.
 func (i Identity) computeRank(holder Identity) int {
-	switch {
-	case holder == Identity{}:
-		return 0
-	case i == holder:
+	switch isNamed := holder != (Identity{}) && i.HomeID == holder.HomeID; {
+	case isNamed && i.Token == holder.Token:
+		return 3
+	case isNamed:
 		return 2
-	case i.HomeID == holder.HomeID:
+	case i.HasOverride:
 		return 1
 	}
 	return 0
@@ -34,8 +36,8 @@ func (i Identity) CanDisplace(current, holder Identity) bool {
 // Connections describes and controls the connections of a Transport. It is safe for concurrent use.
 //
 // A node has one validator connection per key. It belongs to the process that the key's lease names, else to one
-// of the lease's home, else to the first that connects. Any other process of that key is a standby: it gets the
-// PeerID of an observer, until the validator connection fails or the lease changes. It then connects again.
+// of the lease's home, else to one with an override, else to the first that connects. Any other process of that key
+// is a standby: it gets the PeerID of an observer, until the validator connection fails or the lease changes. It then connects again.
 type Connections interface {
 	// SetIdentity sets what this node's handshakes announce. A change closes all connections.
 	SetIdentity(own Identity)

@@ -11,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/signing"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -272,6 +273,19 @@ func TestSecondHomeNeverSignsBesideItsOriginal(t *testing.T) {
 			}
 		}
 	}
+}
+
+// No lease names a home yet, and the chain cannot grant one without validator 0.
+func TestFirstHomeResumesAlthoughItsStandbyConnectedEarlier(t *testing.T) {
+	t.Parallel()
+	requireFault(t, runChecked(t, newTwoHomesScenario(t, 0, []chain.Weight{2, 1, 1}, func(h *twoHomes) {
+		h.time = 0
+		h.addStep(0, h.startFault(FaultKill, h.first, 2*time.Second), h.startSecond(FaultRunStandby))
+		// A home from init --recover has no log.
+		h.addStep(0, func() { h.second.restoreDisk(memfs.New(0)) })
+		h.addStep(time.Second, h.requireRole(h.second, signing.StateStandby))
+		h.addStep(7*time.Second, h.requireRole(h.first, signing.StateHolder))
+	})), FaultKill)
 }
 
 func TestTakeOverMovesAValidatorOfAnyWeightWithoutAStall(t *testing.T) {
