@@ -41,7 +41,7 @@ type provedState struct {
 
 // proveState verifies an account proof that source has given for the commit at height.
 func (c *Client) proveState(ctx context.Context, source *node, address Address, height Height, encoded []byte) (provedState, error) {
-	proved, err := c.proveCommit(ctx, max(height, 1), DefaultThreshold, source, nil)
+	proved, err := c.proveCommit(ctx, max(height, 1), DefaultThreshold, source)
 	if err != nil {
 		return provedState{}, err
 	}

@@ -102,7 +102,7 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 	}
 	commits := map[Height]*chain.Commit{}
 	for _, height := range balance.ListHeights() {
-		proved, err := c.proveCommit(ctx, height, DefaultThreshold, nil, c.archiveNode.Load())
+		proved, err := c.proveCommit(ctx, height, DefaultThreshold, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -194,7 +194,7 @@ func (c *Client) readPage(ctx context.Context, target *node, query blockQuery) (
 
 // verifyPage proves the last block with a certificate and each other block with its successor's commit.
 func (c *Client) verifyPage(ctx context.Context, source *node, query blockQuery, page []*api.Block) error {
-	proved, err := c.proveCommit(ctx, page[len(page)-1].Commit.Height, query.Threshold, source, nil)
+	proved, err := c.proveCommit(ctx, page[len(page)-1].Commit.Height, query.Threshold, source)
 	if err != nil {
 		return err
 	}
@@ -260,7 +260,7 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 		}
 	}
 	for low.Height+1 < high {
-		middle, err := c.proveCommit(ctx, low.Height+(high-low.Height)/2, DefaultThreshold, nil, c.archiveNode.Load())
+		middle, err := c.proveCommit(ctx, low.Height+(high-low.Height)/2, DefaultThreshold, nil)
 		if err != nil {
 			return 0, err
 		}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -26,10 +26,10 @@ const (
 	maxInlineProofTransfers = 16
 	// maxProvisionalCount limits the provisional claims of one attempt.
 	maxProvisionalCount = 3
-	// maxEarlyQueryCount limits the queries that provisional claims cause for one height. Each entry node may cause one, with another collector.
-	maxEarlyQueryCount = 3
 	// maxProvisionalLead is the distance above the last final result up to which a provisional claim causes a query.
 	maxProvisionalLead = 16
+	// A node gets no subscription to its proofs for subscriptionInterval after the end of the last one.
+	subscriptionInterval, maxSubscriptionTime = time.Second, 5 * time.Minute
 )
 
 type claimKey struct {
@@ -45,9 +45,8 @@ type claimGroup struct {
 	key       claimKey
 	ctx       context.Context
 	cancel    context.CancelFunc
-	// hasFinalQuery is set while the query of a final claim runs. Each of sources has caused an early one, with the collector at its index.
-	hasFinalQuery       bool
-	sources, collectors []*node
+	// hasFinalQuery is set while the query of a final claim runs. The first provisional claim causes an early one.
+	hasFinalQuery, hasEarlyQuery bool
 }
 
 func (s *submitter) usesInlineProofs() bool {
@@ -110,14 +109,14 @@ func (s *submitter) leaveClaimGroup(leaving *attempt) {
 	leaving.group = nil
 }
 
-// handleFinalClaim sooner or later calls acceptClaim or handleFailure, unless the attempt is closed. leader may be nil.
-func (s *submitter) handleFinalClaim(claiming *attempt, claim *api.Result, leader *node) {
+// handleFinalClaim sooner or later calls acceptClaim or handleFailure, unless the attempt is closed.
+func (s *submitter) handleFinalClaim(claiming *attempt, claim *api.Result) {
 	if s.client.skipProofs {
 		claiming.claim = claim
 		s.acceptClaim(claiming)
 	} else if group := s.addClaim(claiming, claim); group != nil && !group.hasFinalQuery {
 		group.hasFinalQuery = true
-		go s.resolveClaims(group, claiming.target, leader, true)
+		go s.resolveClaims(group, claiming.target, true)
 	}
 }
 
@@ -127,29 +126,35 @@ func (s *submitter) handleProvisionalClaim(claiming *attempt, result *api.Provis
 	}
 	claiming.provisionalCount++
 	group := s.addClaim(claiming, &api.Result{Status: StatusFinal, Outcome: result.Outcome, Height: result.Height, Index: result.Index, Inclusion: api.Inclusion{Path: result.Path}})
-	if group == nil || len(group.sources) == maxEarlyQueryCount || slices.Contains(group.sources, claiming.target) || result.Height > s.knownHeight+maxProvisionalLead {
-		return
-	}
-	if collector := s.findValidator(uint32(result.Collector)); !slices.Contains(group.collectors, collector) {
-		group.sources, group.collectors = append(group.sources, claiming.target), append(group.collectors, collector)
-		go s.resolveClaims(group, claiming.target, collector, false)
+	if group != nil && !group.hasEarlyQuery && result.Height <= s.knownHeight+maxProvisionalLead {
+		group.hasEarlyQuery = true
+		go s.resolveClaims(group, claiming.target, false)
+		s.subscribeToProofs()
 	}
 }
 
 // resolveClaims runs a query for the group's proof, and verifies its claims. If the query of a final claim fails, so do all final claims.
-func (s *submitter) resolveClaims(group *claimGroup, claimant, leader *node, isFinal bool) {
-	proved, err := s.client.proveCommit(group.ctx, group.key.height, group.key.threshold, claimant, leader)
+func (s *submitter) resolveClaims(group *claimGroup, claimant *node, isFinal bool) {
+	proved, err := s.client.proveCommit(group.ctx, group.key.height, group.key.threshold, claimant)
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
 	group.hasFinalQuery = group.hasFinalQuery && !isFinal
+	if err == nil {
+		s.verifyClaims(group, proved)
+		return
+	}
 	for _, claiming := range group.attempts {
-		switch {
-		case claiming.group != group:
-		case err == nil:
+		if isFinal && claiming.group == group && !claiming.isProvisional() {
+			s.handleProofError(claiming, err)
+		}
+	}
+}
+
+func (s *submitter) verifyClaims(group *claimGroup, proved *provedCommit) {
+	for _, claiming := range group.attempts {
+		if claiming.group == group {
 			s.leaveClaimGroup(claiming)
 			s.verifyClaim(claiming, proved)
-		case isFinal && !claiming.isProvisional():
-			s.handleProofError(claiming, err)
 		}
 	}
 }
@@ -189,50 +194,44 @@ func (s *submitter) handleProofError(claiming *attempt, err error) {
 	s.handleFailure(claiming, failed)
 }
 
-const (
-	// validatorSearchInterval is the least time between two searches. A client may lack the URLs of some validators for good.
-	validatorSearchInterval = time.Minute
-	maxValidatorSearchCalls = 8
-)
-
-// findValidator returns the node that says it has index, or nil.
-func (s *submitter) findValidator(index uint32) *node {
-	if s.validatorNodes[index] == nil && time.Since(s.validatorSearchAt) >= validatorSearchInterval {
-		s.validatorSearchAt = time.Now()
-		go s.searchValidators()
-	}
-	return s.validatorNodes[index]
-}
-
-// searchValidators asks each node without a validator index for one. Submission streams reveal only those of entry nodes.
-func (s *submitter) searchValidators() {
-	var calls errgroup.Group
-	calls.SetLimit(maxValidatorSearchCalls)
-	for _, target := range s.client.nodes.nodes {
-		if target.hasValidatorIndex.Load() {
-			continue
+// subscribeToProofs has every node send the proofs that it collects as a leader, before the entry nodes can have them.
+func (s *submitter) subscribeToProofs() {
+	for _, source := range s.client.nodes.nodes {
+		if !source.isSubscribed.Swap(true) {
+			go func() {
+				if err := s.receiveProofs(source); errors.Is(err, ErrInvalid) {
+					s.client.nodes.recordInvalidResponse(source)
+				}
+				_ = waitForDuration(s.client.lifetime, subscriptionInterval) // After the end of the client, no call follows.
+				source.isSubscribed.Store(false)
+			}()
 		}
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(s.client.lifetime, defaultStragglerTimeout)
-			defer cancel()
-			if status, _ := callMethod(ctx, target, service.GetStatus, &bulrushv1.GetStatusRequest{}); status.GetIsValidator() {
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				s.recordValidatorIndex(target, status.GetValidatorIndex())
-			}
-			return nil
-		})
 	}
 }
 
-// recordValidatorIndex records which validator source says it is.
-// A node states one index, and takes it from another node only while that one is avoided.
-func (s *submitter) recordValidatorIndex(source *node, index uint32) {
-	if holder := s.validatorNodes[index]; !source.hasValidatorIndex.Load() && (holder == nil || holder.isAvoided(time.Now())) {
-		if holder != nil {
-			holder.hasValidatorIndex.Store(false)
+// receiveProofs ends at the first proof that no claim awaits. So an idle client has no traffic, and a node causes one useless check per call.
+func (s *submitter) receiveProofs(source *node) error {
+	ctx, cancel := context.WithTimeout(s.client.lifetime, maxSubscriptionTime)
+	defer cancel()
+	call, err := source.getService().StreamCollectedProofs(ctx, connect.NewRequest(new(bulrushv1.StreamCollectedProofsRequest)))
+	for isAwaited := true; err == nil && isAwaited && call.Receive(); {
+		var proved *provedCommit
+		if proved, err = s.client.cacheCommitChain(ctx, source, call.Msg().GetCommitChain(), 1, DefaultThreshold); err == nil {
+			isAwaited = s.resolveHeight(proved)
 		}
-		s.validatorNodes[index] = source
-		source.hasValidatorIndex.Store(true)
 	}
+	return err
+}
+
+// resolveHeight verifies the claims that wait for proved, and reports whether there were any.
+func (s *submitter) resolveHeight(proved *provedCommit) (isAwaited bool) {
+	s.mutex.Lock()
+	defer s.unlockAndDeliverResults()
+	for threshold := range proved.threshold {
+		if group := s.claimGroups[claimKey{proved.commit.Height, threshold + 1}]; group != nil {
+			s.verifyClaims(group, proved)
+			isAwaited = true
+		}
+	}
+	return isAwaited
 }

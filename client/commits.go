@@ -73,15 +73,16 @@ func (c *commitCache) addCommits(commits []chain.Commit, threshold Percent) (fir
 	return first
 }
 
-// proveCommit returns the commit at height, waiting for its proof if needed. claimant has reported that
-// height as final, and leader is expected to have the proof first. Either may be nil. At least two nodes are called at once.
-func (c *Client) proveCommit(ctx context.Context, height Height, threshold Percent, claimant, leader *node) (*provedCommit, error) {
+// proveCommit returns the commit at height, waiting for its proof if needed. It calls two nodes at once. One is
+// claimant, which has reported that height, or else the last archive that has responded.
+func (c *Client) proveCommit(ctx context.Context, height Height, threshold Percent, claimant *node) (*provedCommit, error) {
 	if proved := c.commits.findCommit(height, threshold); proved != nil {
 		return proved, nil
 	}
 	policy := queryPolicy{preferred: new(atomic.Pointer[node]), pinned: claimant, hedgeDelay: certificateHedgeDelay, skipsConfirmation: true}
-	if policy.preferred.Store(leader); leader != nil || claimant == nil {
+	if claimant == nil {
 		policy.count = 2
+		policy.preferred.Store(c.archiveNode.Load())
 	}
 	proved, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*provedCommit, error) {
 		// The claimant may be the only node with the proof, and without that a read can return a lower height.
@@ -143,7 +144,7 @@ func (p *provedCommit) verifyResult(network *chain.Network, result *api.Result) 
 func (c *Client) proveResult(ctx context.Context, result *api.Result, threshold Percent, source *node) (_ Result, err error) {
 	if !c.skipProofs && result.Status == StatusFinal {
 		var proved *provedCommit
-		if proved, err = c.proveCommit(ctx, result.Height, threshold, source, nil); err == nil {
+		if proved, err = c.proveCommit(ctx, result.Height, threshold, source); err == nil {
 			err = proved.verifyResult(c.getLatestNetwork(), result)
 		}
 	}

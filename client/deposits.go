@@ -114,7 +114,7 @@ func (r *depositReader) readHistories(ctx context.Context) ([]api.HistoryEntry, 
 	defer cancel()
 	_, end, err := r.findEnclosingStates(stateContext, r.addresses[0], r.next.Height, false)
 	if err == nil {
-		_, err = r.proveCommit(stateContext, end.Height, r.threshold, nil, nil)
+		_, err = r.proveCommit(stateContext, end.Height, r.threshold, nil)
 	}
 	if r.isCurrent = err == nil && time.Since(end.Time.ToTime()) < archiveTimeout; err != nil || end.IsActivation {
 		return nil, 0, cmp.Or(err, ErrUnsupported) // The blocks before the activation have no counts.

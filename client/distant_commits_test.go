@@ -89,7 +89,7 @@ func TestNearCertificateIsPreferredToAnAnchor(t *testing.T) {
 		ledger := buildChain(t, 1)
 		client, _ := startClient(t, ledger, Config{}, rangeBackend{ledger})
 		client.commits.addCommits([]chain.Commit{{Height: anchorInterval}}, MaxThreshold)
-		_, err := client.proveCommit(t.Context(), 1, rpctest.Threshold, nil, nil)
+		_, err := client.proveCommit(t.Context(), 1, rpctest.Threshold, nil)
 		expectNoError(t, err)
 	})
 }

@@ -98,7 +98,7 @@ func (c *Client) verifyAbsence(ctx context.Context, key expiryClaimKey, expired 
 	} else if received.Absence == nil {
 		return Result{}, markMalformed(errOrdered)
 	}
-	proved, err := c.proveCommit(ctx, received.Height, key.threshold, key.claimant, nil)
+	proved, err := c.proveCommit(ctx, received.Height, key.threshold, key.claimant)
 	if err != nil {
 		return Result{}, err
 	}

@@ -167,7 +167,7 @@ func (r *historyReader) visitUncountedBlocks(ctx context.Context) error {
 	if r.client.network.Parameters.Rules >= chain.RulesVersion2 {
 		return nil
 	}
-	if first, err := r.client.proveCommit(ctx, r.From, DefaultThreshold, nil, nil); err != nil || first.commit.IsExtended {
+	if first, err := r.client.proveCommit(ctx, r.From, DefaultThreshold, nil); err != nil || first.commit.IsExtended {
 		return err
 	}
 	isInHistory := func(entry *api.Entry) bool { return proof.IsInHistory(entry, r.Address) }

@@ -160,7 +160,7 @@ func (c *Client) verifyEntries(ctx context.Context, source *node, threshold Perc
 	for _, group := range groups {
 		proofs.Go(func() error {
 			for _, entry := range group {
-				if proved, err := c.proveCommit(ctx, entry.Height, threshold, source, nil); err != nil {
+				if proved, err := c.proveCommit(ctx, entry.Height, threshold, source); err != nil {
 					return err
 				} else if err := verify(&proved.commit, entry); err != nil {
 					return err

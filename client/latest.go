@@ -54,7 +54,7 @@ func (c *Client) GetFinalHeight(ctx context.Context, threshold Percent) (Height,
 	latest, err := c.findLatestReport(ctx, latestQuery{nodeCount: heightSampleSize, isTrusted: c.skipProofs})
 	height := Height(latest.GetHeight())
 	if height != 0 && !c.skipProofs && threshold > DefaultThreshold {
-		if _, err := c.proveCommit(ctx, height, threshold, latest.source, nil); err != nil {
+		if _, err := c.proveCommit(ctx, height, threshold, latest.source); err != nil {
 			return 0, fmt.Errorf("wait until the latest block is final at %d%%: %w", threshold, err)
 		}
 	}
@@ -176,7 +176,7 @@ func (c *Client) proveReport(ctx context.Context, query latestQuery, report late
 		}
 	case !query.isTrusted && height != 0:
 		var proved *provedCommit
-		if proved, err = c.proveCommit(ctx, height, DefaultThreshold, report.source, nil); err == nil {
+		if proved, err = c.proveCommit(ctx, height, DefaultThreshold, report.source); err == nil {
 			state.Time = proved.commit.Time
 		}
 	}

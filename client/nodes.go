@@ -45,8 +45,8 @@ type node struct {
 	nodeWindow
 	// expiryCalls holds one element per open GetExpiryProofs call of the submitter.
 	expiryCalls chan struct{}
-	// hasValidatorIndex is set while the node is in submitter.validatorNodes.
-	hasValidatorIndex atomic.Bool
+	// isSubscribed is set during a StreamCollectedProofs call, and the pause after it.
+	isSubscribed atomic.Bool
 
 	mutex      sync.Mutex
 	faultCount int

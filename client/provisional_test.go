@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"iter"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,9 +13,9 @@ import (
 )
 
 const (
-	// reportDelay is the time from a block's first proof to the final results and proofs of the other nodes.
-	reportDelay    = 50 * time.Millisecond
-	collectorIndex = 3
+	// collectionDelay is the time from a block's provisional results to its first proof, and reportDelay
+	// that to the final results and proofs of the other nodes.
+	collectionDelay, reportDelay = 10 * time.Millisecond, 50 * time.Millisecond
 )
 
 // earlyNetwork is what the nodes of one test share.
@@ -33,12 +34,6 @@ type earlyBackend struct {
 	isCollector bool
 }
 
-func (b earlyBackend) GetStatus() api.NodeStatus {
-	status := b.Chain.GetStatus()
-	status.IsValidator, status.ValidatorIndex = b.isCollector, collectorIndex
-	return status
-}
-
 func (b earlyBackend) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 	if request.Transfers[0].Amount != 1 {
 		return
@@ -49,7 +44,7 @@ func (b earlyBackend) Submit(ctx context.Context, request *api.SubmitRequest, de
 	if request.DeliverProvisional != nil {
 		b.provisionalCount.Add(1)
 		request.DeliverProvisional(b.changeResults(api.ProvisionalResult{
-			Outcome: final.Outcome, Height: final.Height, Index: final.Index, Path: final.Inclusion.Path, Collector: collectorIndex,
+			Outcome: final.Outcome, Height: final.Height, Index: final.Index, Path: final.Inclusion.Path,
 		}))
 	}
 	time.AfterFunc(reportDelay, func() { deliver([]api.Result{final}) })
@@ -75,13 +70,21 @@ func (b earlyBackend) WaitForCommitChain(ctx context.Context, height Height, thr
 	if err := b.Chain.WaitUntilFinal(ctx, height, threshold); err != nil {
 		return nil, err
 	}
-	if !b.isCollector {
-		time.Sleep(b.getTimeUntilReport())
-	} else if b.withholdsProof {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
+	time.Sleep(b.getTimeUntilReport())
 	return &api.CommitChain{Summit: b.BuildSummitProof(height)}, nil
+}
+
+func (b earlyBackend) FollowCollectedProofs(ctx context.Context) iter.Seq[*api.CommitChain] {
+	if !b.isCollector || b.withholdsProof {
+		return b.Chain.FollowCollectedProofs(ctx)
+	}
+	return func(yield func(*api.CommitChain) bool) {
+		for height := b.GetFinalHeight(1) + 1; b.Chain.WaitUntilFinal(ctx, height, DefaultThreshold) == nil; height++ {
+			if time.Sleep(collectionDelay); !yield(&api.CommitChain{Summit: b.BuildSummitProof(height)}) {
+				return
+			}
+		}
+	}
 }
 
 func TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock(t *testing.T) {
@@ -126,7 +129,7 @@ func TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock(t *testing.T) {
 				for paymentID := range uint64(maxInlineProofTransfers + 1) {
 					client.SubmitAsync(signTransfer(network.Chain, 1, paymentID, 2), SubmitOptions{}, func(Result) {})
 				}
-				// The first transfer makes the client search for the collector.
+				// The first transfer makes the client subscribe to the collector.
 				var result Result
 				for paymentID := range uint64(2) {
 					time.Sleep(reportDelay)
@@ -134,7 +137,7 @@ func TestProvisionalResultsCountOnlyWithTheProofOfTheirBlock(t *testing.T) {
 				}
 				delay, stats := time.Since(*network.orderedAt.Load()), client.GetStats()
 				expectResult(t, result, StatusFinal, "")
-				if delay != test.expectedDelay || result.Outcome != Applied || result.Height != 2 || result.Index != 0 || result.SendCount != fanOut {
+				if test.expectedDelay = max(test.expectedDelay, collectionDelay); delay != test.expectedDelay || result.Outcome != Applied || result.Height != 2 || result.Index != 0 || result.SendCount != fanOut {
 					t.Errorf("the result is %+v after %s, expected applied at height 2 after %s and %d copies", result, delay, test.expectedDelay, fanOut)
 				}
 				if stats.InvalidAnswerCount != 0 || stats.AvoidedNodeCount != 0 || stats.HedgedCount != 0 || stats.ResentCount != 0 {
@@ -200,4 +203,43 @@ func TestHedgeWaitsForATransferThatIsInABlock(t *testing.T) {
 			})
 		})
 	}
+}
+
+// floodingCollector repeats one proof until the end of each subscription.
+type floodingCollector struct {
+	*rpctest.Chain
+	repeated                     *api.CommitChain
+	subscriptionCount, openCount atomic.Int64
+}
+
+func (b *floodingCollector) FollowCollectedProofs(ctx context.Context) iter.Seq[*api.CommitChain] {
+	return func(yield func(*api.CommitChain) bool) {
+		b.subscriptionCount.Add(1)
+		b.openCount.Add(1)
+		defer b.openCount.Add(-1)
+		for yield(b.repeated) && waitForDuration(ctx, time.Millisecond) == nil {
+		}
+	}
+}
+
+func TestUselessProofEndsItsSubscription(t *testing.T) {
+	runCases(t, map[string]bool{"old proof": false, "forged proof": true}, func(t *testing.T, isForged bool) {
+		ledger := buildChain(t, 1)
+		backend := &floodingCollector{Chain: ledger, repeated: &api.CommitChain{Summit: ledger.BuildSummitProof(1)}}
+		if isForged {
+			backend.repeated.Summit.Commit.OutcomeCount++
+		}
+		client, _ := startClient(t, ledger, Config{}, backend)
+		const intervalCount = 3
+		for range 10 * intervalCount {
+			client.submitter.subscribeToProofs()
+			time.Sleep(subscriptionInterval / 10)
+		}
+		if count, openCount := backend.subscriptionCount.Load(), backend.openCount.Load(); count != intervalCount || openCount != 0 {
+			t.Errorf("the node had %d subscriptions and %d are open, expected %d and none", count, openCount, intervalCount)
+		}
+		if isCached, stats := client.commits.findCommit(1, 1) != nil, client.GetStats(); isCached == isForged || (stats.InvalidAnswerCount != 0) != isForged {
+			t.Errorf("the commit is cached: %t, and the statistics are %+v, expected a penalty instead only for a forged proof", isCached, stats)
+		}
+	})
 }

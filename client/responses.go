@@ -17,10 +17,10 @@ type failure struct {
 	err        error
 }
 
-func (s *submitter) handleResponse(responded *attempt, response *api.Result, leader *node) {
+func (s *submitter) handleResponse(responded *attempt, response *api.Result) {
 	responded.detachFromStream()
 	if response.Status == StatusFinal {
-		s.handleFinalClaim(responded, response, leader)
+		s.handleFinalClaim(responded, response)
 		return
 	}
 	s.leaveClaimGroup(responded)

@@ -266,16 +266,9 @@ func (s *submitter) handleMessage(stream *submitStream, message *bulrushv1.Submi
 	}
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
-	if message.ValidatorIndex != nil {
-		s.recordValidatorIndex(stream.target, message.GetValidatorIndex())
-	}
-	var leader *node
-	if message.LeaderIndex != nil {
-		leader = s.validatorNodes[message.GetLeaderIndex()]
-	}
 	for index, result := range message.GetResults() {
 		if responded := stream.written[result.GetTag()]; responded != nil {
-			s.handleResponse(responded, &responses[index], leader)
+			s.handleResponse(responded, &responses[index])
 		}
 	}
 	for index, result := range message.GetProvisionalResults() {

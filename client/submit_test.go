@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
-	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 )
@@ -369,33 +368,6 @@ type uncertifiedBackend struct{ *rpctest.Chain }
 func (uncertifiedBackend) WaitForCommitChain(ctx context.Context, _ Height, _ Percent, _ bool) (*api.CommitChain, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
-}
-
-func TestCertificateIsRequestedFromTheHintedLeader(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		ledger, leaderIndex := rpctest.NewChain(t, "test"), new(ValidatorIndex(2))
-		config := Config{Nodes: []string{startServer(t, ledger, rpc.Config{ValidatorIndex: leaderIndex}).URL}}
-		for range 20 {
-			follower := rpc.Config{Backend: uncertifiedBackend{ledger}, FindLeader: func() *ValidatorIndex { return leaderIndex }}
-			config.Nodes = append(config.Nodes, startServer(t, ledger, follower).URL)
-		}
-		client, _ := startClient(t, ledger, config)
-		// The leader states its index with the result of the first transfer.
-		preferFirstNode(client)
-		expectResult(t, client.Submit(t.Context(), signTransfer(ledger, 0, 0, 1), SubmitOptions{}), StatusFinal, "")
-		time.Sleep(lateAvoidance)
-		followerCount := 0
-		for senderIndex := 1; senderIndex <= 15; senderIndex++ {
-			time.Sleep(time.Second)
-			result := client.Submit(t.Context(), signTransfer(ledger, senderIndex, 0, 1), SubmitOptions{Timeout: certificateHedgeDelay / 2})
-			if expectResult(t, result, StatusFinal, ""); result.NodeIndex != 0 {
-				followerCount++
-			}
-		}
-		if followerCount == 0 {
-			t.Error("every transfer entered at the leader")
-		}
-	})
 }
 
 // respondByAmount returns a node that applies special to the transfers of amount 2, and orders the others.

@@ -95,11 +95,8 @@ type submitter struct {
 	earlyResultAt time.Time
 	// expiryClaims wait for a query.
 	expiryClaims map[expiryClaimKey][]*attempt
-	// validatorNodes holds, by validator index, the node that says it is that validator.
-	validatorNodes    map[uint32]*node
-	validatorSearchAt time.Time
-	hedging           hedgePolicy
-	stats             Stats
+	hedging      hedgePolicy
+	stats        Stats
 	// scannedCount counts the attempts that searches have examined. It is proportional to the number of copies.
 	scannedCount int
 	completions  []*submission
@@ -111,7 +108,7 @@ func newSubmitter(client *Client, config Config) *submitter {
 		client: client, fanOut: config.FanOut, retryDelay: cmp.Or(config.RetryDelay, defaultRetryDelay), maxInFlight: cmp.Or(config.MaxInFlight, defaultMaxInFlight),
 		hedges: newPacedQueue(), retries: newPacedQueue(), entries: entrySelector{nodes: client.nodes}, hedging: hedgePolicy{delay: initialHedgeDelay},
 		routes: map[Address]*route{}, streams: map[*node]*submitStream{}, claimGroups: map[claimKey]*claimGroup{},
-		expiryClaims: map[expiryClaimKey][]*attempt{}, validatorNodes: map[uint32]*node{},
+		expiryClaims: map[expiryClaimKey][]*attempt{},
 	}
 }
 

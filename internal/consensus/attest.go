@@ -10,9 +10,6 @@ import (
 // attestationRounds is the number of rounds for which late confirmations can extend a summit proof.
 const attestationRounds = 3
 
-// proofRounds is the number of rounds from a block to the proposal that brings the confirmations of its first proof.
-const proofRounds = 2
-
 // attestationTally holds the confirmations of one proposal that have one attestation.
 type attestationTally struct {
 	// first is the first of these confirmations, and headers has all of them.
@@ -184,10 +181,11 @@ func (c *Core) buildEarlyProofs() {
 // HasCommit reports whether the core has the result of a speculative or final execution of block.
 func (c *Core) HasCommit(block *dag.Block) bool { return c.hasCommit(block) }
 
-// FindProofCollector returns the leader that collects the first summit proof of block, unless a round fails.
-func (c *Core) FindProofCollector(block *dag.Block) chain.ValidatorIndex {
-	collector, _ := c.FindFirstLeader(block.Header.Round + proofRounds)
-	return collector
+// HasCollected reports whether this node has an early proof as a collector of its confirmations, and so before the other nodes.
+func (c *Core) HasCollected(proof *chain.SummitProof) bool {
+	round := proof.Proposal.Body.Round + 1
+	isOfPeer := func(proposal *dag.Unit) bool { return proposal.Creator != c.config.Self }
+	return !slices.ContainsFunc(c.proposals[round], isOfPeer) && c.ExpectsBroadcast(round, c.config.Self)
 }
 
 // getCreditedEraEnd returns the end of the previous era, or nil if this era has no ban credit.

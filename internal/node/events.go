@@ -31,9 +31,6 @@ type eventLog struct {
 	// certificateSignal wakes the catch-up server, whose followers wait for certificates.
 	certificateSignal chan struct{}
 	roleListener      RoleListener
-	// getCore returns the replica's core, or nil. leader is the validator that it awaited at the last OnFinality.
-	getCore func() *consensus.Core
-	leader  atomic.Pointer[chain.ValidatorIndex]
 	// checkStaleness is replica.Replica.IsStale, and isStale the result that the payments service has.
 	checkStaleness func() bool
 	isStale        atomic.Bool
@@ -50,18 +47,12 @@ type eventLog struct {
 }
 
 func (e *eventLog) OnFinality(heights *chain.FinalHeights) {
-	core := e.getCore()
 	e.mutex.Lock()
 	if heights[e.threshold] > e.finalHeight {
 		e.hasFinalizedLive = e.finalHeight != 0 && e.state != replica.StateCatchingUp
 		e.finalHeight, e.lastFinalTime = heights[e.threshold], time.Now()
 	}
 	e.mutex.Unlock()
-	if core != nil {
-		if leader, found := core.FindLeader(); found {
-			e.leader.Store(&leader)
-		}
-	}
 	e.Service.OnFinality(heights)
 }
 

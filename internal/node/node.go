@@ -282,7 +282,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
 	n.events.checkStaleness = func() bool { return n.replica.IsStale() }
 	n.events.roleListener = n.roleListener
-	n.events.getCore = func() *consensus.Core { return n.replica.GetCore() }
+
 	n.mesh.SetUrgent(true)
 	n.turns = newTurnCounter(wrappedApplication, network, n.store.GetLatestCheckpoint())
 	replicaConfig := state.buildReplicaConfig(n.store, n.turns, peerTransport, n.logger)

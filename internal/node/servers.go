@@ -85,12 +85,9 @@ func (n *node) newAPIServer() (*http.Server, error) {
 	pages := n.newHealthRoutes()
 	handlerConfig := rpc.Config{
 		Backend: n.hooks.WrapBackend.wrapComponent(backend{guardedBackend{n.payments, n.events.updateStaleness}, n}), Network: n.home.Network, Logger: n.logger,
-		Limits:     rpc.Limits{MaxConnections: maxConnections, RequestsPerSecond: settings.RequestsPerSecond},
-		FindLeader: n.events.leader.Load, ReadRecords: n.getRecordReader(), Faucet: faucet,
+		Limits:      rpc.Limits{MaxConnections: maxConnections, RequestsPerSecond: settings.RequestsPerSecond},
+		ReadRecords: n.getRecordReader(), Faucet: faucet,
 		Scheduler: n.newAPIScheduler(), Pages: pages, IsReady: n.isReady,
-	}
-	if index, found := n.home.Network.Validators.FindIndex(n.home.Key.GetPublicKey()); found {
-		handlerConfig.ValidatorIndex = &index
 	}
 	if n.rpcHandler, err = rpc.NewHandler(handlerConfig); err != nil {
 		return nil, fmt.Errorf("api: %w", err)

@@ -11,12 +11,6 @@ import (
 // maxQueuedSpeculations limits the blocks that wait for the dispatcher. Provisional results may be omitted.
 const maxQueuedSpeculations = 4
 
-// speculation is a block that may still lose. It reaches no cache before its execution, and no waiter ends because of it.
-type speculation struct {
-	block     *orderedBlock
-	collector chain.ValidatorIndex
-}
-
 // buildOrderedBlock takes the results of Execute or Speculate.
 func (s *Service) buildOrderedBlock(block *chain.Block, commit chain.Commit, payload *ledger.Payload, outcomes []byte) *orderedBlock {
 	ordered := s.newOrderedBlock(block, commit)
@@ -24,8 +18,8 @@ func (s *Service) buildOrderedBlock(block *chain.Block, commit chain.Commit, pay
 	return ordered
 }
 
-// OnSpeculation implements a part of replica.Listener.
-func (s *Service) OnSpeculation(block *chain.Block, payload application.Payload, collector chain.ValidatorIndex) {
+// OnSpeculation implements a part of replica.Listener. The block may still lose, so it reaches no cache, and ends no waiter.
+func (s *Service) OnSpeculation(block *chain.Block, payload application.Payload) {
 	if s.waiters.provisionalCount.Load() == 0 {
 		return
 	}
@@ -33,11 +27,11 @@ func (s *Service) OnSpeculation(block *chain.Block, payload application.Payload,
 		ordered := s.buildOrderedBlock(block, commit, payload.(*ledger.Payload), outcomes)
 		ordered.tree = tree
 		s.speculatedBlocks[commit.Height%maxQueuedSpeculations] = ordered
-		s.waiters.queueSpeculation(speculation{ordered, collector})
+		s.waiters.queueSpeculation(ordered)
 	}
 }
 
-func (w *waiterSet) queueSpeculation(queued speculation) {
+func (w *waiterSet) queueSpeculation(queued *orderedBlock) {
 	w.queueMutex.Lock()
 	if len(w.queuedSpeculations) < maxQueuedSpeculations {
 		w.queuedSpeculations = append(w.queuedSpeculations, queued)
@@ -47,9 +41,9 @@ func (w *waiterSet) queueSpeculation(queued speculation) {
 }
 
 // deliverProvisionalResults serves the linked waiters that have requested them, one call per submission.
-func (w *waiterSet) deliverProvisionalResults(speculated speculation) {
+func (w *waiterSet) deliverProvisionalResults(speculated *orderedBlock) {
 	resultsBySubmission := map[*submission][]api.ProvisionalResult{}
-	ids := speculated.block.ids
+	ids := speculated.ids
 	w.mutex.Lock()
 	var filter prefixfilter.Filter
 	isFiltered := 2*len(w.byID) < len(ids)
@@ -65,7 +59,7 @@ func (w *waiterSet) deliverProvisionalResults(speculated speculation) {
 		for linked := w.byID[ids[index]]; linked != nil; linked = linked.next {
 			if owner := linked.submission; owner.deliverProvisional != nil {
 				resultsBySubmission[owner] = append(resultsBySubmission[owner],
-					api.ProvisionalResult{RequestIndex: linked.requestIndex, Index: uint32(index), Collector: speculated.collector})
+					api.ProvisionalResult{RequestIndex: linked.requestIndex, Index: uint32(index)})
 			}
 		}
 	}
@@ -73,7 +67,7 @@ func (w *waiterSet) deliverProvisionalResults(speculated speculation) {
 	for owner, results := range resultsBySubmission {
 		for index := range results {
 			result := &results[index]
-			ordered := speculated.block.buildResult(result.Index, true)
+			ordered := speculated.buildResult(result.Index, true)
 			result.Height, result.Outcome, result.Path = ordered.Height, ordered.Outcome, ordered.Inclusion.Path
 		}
 		owner.deliverProvisional(results)

@@ -3,24 +3,27 @@ package payments
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
 // speculateTransfers plays the replica for a block that is not final.
-func (n *testNode) speculateTransfers(collector chain.ValidatorIndex, transfers ...transfer.Transfer) chain.Commit {
+func (n *testNode) speculateTransfers(transfers ...transfer.Transfer) chain.Commit {
 	payload := pooltest.BuildPayload(n.tb, n.config.Ledger, transfers...)
 	block := pooltest.NewBlock(n.store.GetLastCommit(), payload.GetBytes())
 	commit, _, err := n.GetApplication().Speculate(block, payload)
 	n.checkError(err)
-	n.OnSpeculation(block, payload, collector)
+	n.OnSpeculation(block, payload)
 	return commit
 }
 
@@ -34,7 +37,7 @@ func TestProvisionalResultOfALostBlockLeavesItsWaiterOpen(t *testing.T) {
 	})
 	plain := node.submitTransfers(33, transfers[2])
 
-	lost, id := node.speculateTransfers(2, transfers...), transfers[2].ComputeID(node.network.ChainID)
+	lost, id := node.speculateTransfers(transfers...), transfers[2].ComputeID(node.network.ChainID)
 	var provisional api.ProvisionalResult
 	select {
 	case results := <-delivered:
@@ -45,8 +48,8 @@ func TestProvisionalResultOfALostBlockLeavesItsWaiterOpen(t *testing.T) {
 	position := api.Position{Height: provisional.Height, Index: provisional.Index}
 	node.checkError(proof.VerifyInclusion(&lost, id, provisional.Outcome, position, provisional.Path))
 	lookedUp, err := node.LookupTransfer(t.Context(), id, 1, false)
-	if provisional.Collector != 2 || err != nil || lookedUp.Reason != api.ReasonPending || len(pending.results)+len(plain.results) != 0 {
-		t.Fatalf("the provisional result is %+v, and the look-up gives %+v and %v, expected collector 2 and a pending transfer", provisional, lookedUp, err)
+	if err != nil || lookedUp.Reason != api.ReasonPending || len(pending.results)+len(plain.results) != 0 {
+		t.Fatalf("the provisional result is %+v, and the look-up gives %+v and %v, expected a pending transfer", provisional, lookedUp, err)
 	}
 
 	winner := node.appendTransfers(transfers[2])
@@ -64,9 +67,9 @@ func TestProvisionalResultOfALostBlockLeavesItsWaiterOpen(t *testing.T) {
 func TestEarlyProofChangesNoReadAndEndsWithARestart(t *testing.T) {
 	node := newStartedNode(t)
 	node.reportFinal(33)
-	commit := node.speculateTransfers(0, pooltest.NewFirstTransfers(0, 1)...)
+	commit := node.speculateTransfers(pooltest.NewFirstTransfers(0, 1)...)
 	_, signers := testkit.NewNetwork(node.network.Validators.Weights, node.network.Parameters)
-	node.OnEarlyProof(testkit.SignSummitProof(node.network, testkit.NewSummitProof(node.network, commit, nil, 0, 1, 2, 3), signers))
+	node.OnEarlyProof(testkit.SignSummitProof(node.network, testkit.NewSummitProof(node.network, commit, nil, 0, 1, 2, 3), signers), false)
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	if found, err := node.WaitForCommitChain(canceled, commit.Height, 33, true); err != nil || found.Summit.Commit != commit || len(found.Commits) != 0 {
@@ -85,4 +88,45 @@ func TestEarlyProofChangesNoReadAndEndsWithARestart(t *testing.T) {
 	}
 	node.restartNode()
 	expectWait("after a restart", 33, true)
+}
+
+func TestSubscribersGetOnlyCollectedProofs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newStartedNode(t)
+		_, signers := testkit.NewNetwork(node.network.Validators.Weights, node.network.Parameters)
+		publishProof := func(isCollected bool) chain.Height {
+			commit := node.appendTransfers()
+			node.OnEarlyProof(testkit.SignSummitProof(node.network, testkit.NewSummitProof(node.network, commit, nil, 0, 1, 2, 3), signers), isCollected)
+			synctest.Wait()
+			return commit.Height
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var heights []chain.Height
+		go func() {
+			for commitChain := range node.FollowCollectedProofs(ctx) {
+				heights = append(heights, commitChain.Summit.Commit.Height)
+			}
+		}()
+		go func() {
+			for range node.FollowCollectedProofs(ctx) {
+				<-ctx.Done() // A subscriber that does not read delays neither the node nor the others.
+			}
+		}()
+		synctest.Wait()
+		var expected []chain.Height
+		for range 2 * chain.MaxLevelCount {
+			publishProof(false)
+			expected = append(expected, publishProof(true))
+		}
+		node.OnState(replica.StateHalted)
+		publishProof(true)
+		cancel()
+		synctest.Wait()
+		if !slices.Equal(heights, expected) {
+			t.Errorf("the subscriber received the proofs of heights %v, expected %v", heights, expected)
+		}
+		for range node.proofSubscribers.queues.Range {
+			t.Error("a subscriber's queue remains after the end of its context")
+		}
+	})
 }

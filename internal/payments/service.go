@@ -88,10 +88,11 @@ type Stats struct {
 // Service is the payments side of a node. Use it in this order: New, executor.OpenStore
 // with GetApplication, Start, any other method, Close.
 type Service struct {
-	config      Config
-	pool        *mempool.Pool
-	application application.Application
-	waiters     *waiterSet
+	config           Config
+	pool             *mempool.Pool
+	application      application.Application
+	waiters          *waiterSet
+	proofSubscribers proofSubscribers
 	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
 	recentBlocks, loadedBlocks blockCache
 	// speculatedBlocks has the last blocks of OnSpeculation, by height. Only the executing goroutine uses it.

@@ -71,8 +71,11 @@ func (s *Service) OnSummitProof(proof *chain.SummitProof) {
 }
 
 // OnEarlyProof implements a part of replica.Listener.
-func (s *Service) OnEarlyProof(proof *chain.SummitProof) {
+func (s *Service) OnEarlyProof(proof *chain.SummitProof, isCollected bool) {
 	added := &heldSummit{proof: proof, threshold: proof.GetThreshold(s.config.Network.GetValidatorsAt(proof.Commit.Height))}
+	if isCollected && s.report.Load().getUnavailableReason() == "" {
+		s.proofSubscribers.publishProof(added)
+	}
 	s.updateReport(func(next *report) {
 		next.earlySummits = append(slices.Clone(next.earlySummits[max(0, len(next.earlySummits)+1-maxEarlySummits):]), added)
 	})

@@ -95,7 +95,7 @@ type waiterSet struct {
 	queueMutex           sync.Mutex
 	queuedEvents         []removalEvent
 	queuedPendingResults []pendingResult
-	queuedSpeculations   []speculation
+	queuedSpeculations   []*orderedBlock
 	// provisionalCount is the number of open waiters that take provisional results.
 	provisionalCount atomic.Int64
 	// hasPendingResults is set before the dispatcher reads the heights, so no finality is missed.

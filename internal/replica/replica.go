@@ -330,7 +330,7 @@ func (r *Replica) advanceCore() bool {
 	r.endStage(StageConsensus, begin)
 	for _, proof := range output.EarlyProofs {
 		r.markMilestone(MilestoneProved, r.core.GetRound(), int(proof.Commit.Height))
-		r.config.Listener.OnEarlyProof(proof)
+		r.config.Listener.OnEarlyProof(proof, r.core.HasCollected(proof))
 	}
 	if slices.ContainsFunc(r.payloads.earlyProposals, r.isProposalDue) {
 		output.Deadline = r.now

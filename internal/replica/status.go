@@ -41,10 +41,10 @@ type Listener interface {
 	OnState(state State)
 	// OnEarlyProof gives a block's first summit proof of the network threshold, before it is logged or the block
 	// is executed. Each signer has synced its unit, so the proof holds whatever this node loses.
-	OnEarlyProof(proof *chain.SummitProof)
+	// isCollected is set if this node has it as a collector, before the others.
+	OnEarlyProof(proof *chain.SummitProof, isCollected bool)
 	// OnSpeculation follows the first Application.Speculate of a block, on the same goroutine. The block may lose.
-	// collector is expected to have its summit proof first.
-	OnSpeculation(block *chain.Block, payload application.Payload, collector chain.ValidatorIndex)
+	OnSpeculation(block *chain.Block, payload application.Payload)
 }
 
 // Stage names a part of the replica's work, for timing.

@@ -145,17 +145,16 @@ func (r *Replica) storeExecutedBlock(runDiskJob func(stage Stage, work, complete
 
 // speculatedBlock has what the job of a speculation needs of the core.
 type speculatedBlock struct {
-	header    *chain.Block
-	payload   application.Payload
-	isNew     bool
-	collector chain.ValidatorIndex
+	header  *chain.Block
+	payload application.Payload
+	isNew   bool
 }
 
 func (r *Replica) startSpeculation(blocks []*dag.Block) (hasCompleted bool) {
 	entries, inputs := make([]*payloadEntry, len(blocks)), make([]speculatedBlock, len(blocks))
 	for index, block := range blocks {
 		entry := r.payloads.entries[block.ID]
-		entries[index], inputs[index] = entry, speculatedBlock{block.Header, entry.payload, !r.core.HasCommit(block), r.core.FindProofCollector(block)}
+		entries[index], inputs[index] = entry, speculatedBlock{block.Header, entry.payload, !r.core.HasCommit(block)}
 		r.startSignatureCheck(entry)
 	}
 	var commits []chain.Commit
@@ -198,7 +197,7 @@ func (r *Replica) speculateBlocks(blocks []speculatedBlock) ([]chain.Commit, err
 			break
 		}
 		if commits = append(commits, commit); block.isNew {
-			r.config.Listener.OnSpeculation(block.header, block.payload, block.collector)
+			r.config.Listener.OnSpeculation(block.header, block.payload)
 		}
 	}
 	return commits, nil

@@ -85,10 +85,10 @@ func (NoListener) OnCertificate(*chain.Certificate) {}
 func (NoListener) OnSummitProof(*chain.SummitProof) {}
 
 // OnEarlyProof implements Listener.
-func (NoListener) OnEarlyProof(*chain.SummitProof) {}
+func (NoListener) OnEarlyProof(*chain.SummitProof, bool) {}
 
 // OnSpeculation implements Listener.
-func (NoListener) OnSpeculation(*chain.Block, application.Payload, chain.ValidatorIndex) {}
+func (NoListener) OnSpeculation(*chain.Block, application.Payload) {}
 
 // OnEvidence implements Listener.
 func (NoListener) OnEvidence(*chain.Evidence) {}

@@ -56,10 +56,6 @@ type Config struct {
 	IsReady func(context.Context) bool
 	// Faucet is nil on a node without one.
 	Faucet *FaucetConfig
-	// ValidatorIndex is nil on an observer.
-	ValidatorIndex *chain.ValidatorIndex
-	// FindLeader, if set, returns the leader that followed the last final block, or nil. It must not block.
-	FindLeader func() *chain.ValidatorIndex
 	// ReadRecords is nil unless the node is an archive.
 	ReadRecords RecordReader
 	// Logger may be nil.
@@ -109,7 +105,6 @@ func NewHandler(config Config) (*Handler, error) {
 		}
 	}
 	methods := &service{backend: config.Backend, network: config.Network, counters: &handler.counters}
-	methods.validatorIndex, methods.findLeader = config.ValidatorIndex, config.FindLeader
 	methods.readRecords = config.ReadRecords
 	if config.Faucet != nil {
 		var err error

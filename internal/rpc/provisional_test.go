@@ -20,7 +20,7 @@ type provisionalBackend struct{ *rpctest.Chain }
 
 func (b provisionalBackend) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 	if request.DeliverProvisional != nil {
-		request.DeliverProvisional([]api.ProvisionalResult{{Outcome: transfer.Applied, Height: 1, Collector: 2}})
+		request.DeliverProvisional([]api.ProvisionalResult{{Outcome: transfer.Applied, Height: 1, Index: 2}})
 	}
 	b.Chain.Submit(ctx, request, deliver)
 }
@@ -43,8 +43,8 @@ func TestOnlyBinaryCallsThatRequestThemGetProvisionalResults(t *testing.T) {
 		for call.Receive() {
 			finalCount += len(call.Msg().GetResults())
 			for _, result := range call.Msg().GetProvisionalResults() {
-				if provisionalCount++; result.GetTag() != 7 || result.GetCollectorIndex() != 2 {
-					t.Errorf("the provisional result is %v, expected tag 7 and collector 2", result)
+				if provisionalCount++; result.GetTag() != 7 || result.GetIndex() != 2 {
+					t.Errorf("the provisional result is %v, expected tag 7 and index 2", result)
 				}
 			}
 		}

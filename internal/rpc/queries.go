@@ -96,6 +96,18 @@ func (s *service) GetCommitChain(ctx context.Context, request *connect.Request[b
 	return connect.NewResponse(&bulrushv1.GetCommitChainResponse{CommitChain: convert.EncodeCommitChain(commitChain)}), nil
 }
 
+func (s *service) StreamCollectedProofs(
+	ctx context.Context, _ *connect.Request[bulrushv1.StreamCollectedProofsRequest], stream *connect.ServerStream[bulrushv1.StreamCollectedProofsResponse],
+) error {
+	getCall(ctx).joinsWrites = true
+	for commitChain := range s.backend.FollowCollectedProofs(ctx) {
+		if err := sendMessage(ctx, stream, &bulrushv1.StreamCollectedProofsResponse{CommitChain: convert.EncodeCommitChain(commitChain)}); err != nil {
+			return err
+		}
+	}
+	return convert.EncodeError(ctx.Err())
+}
+
 func (s *service) StreamCommitChains(ctx context.Context, request *connect.Request[bulrushv1.StreamCommitChainsRequest], stream *connect.ServerStream[bulrushv1.StreamCommitChainsResponse]) error {
 	threshold, err := parseThreshold(request.Msg.GetThresholdPercent())
 	if err := checkArguments(err); err != nil {

@@ -34,6 +34,7 @@ func classifyPath(path string) route {
 		return route{class: quota.ClassStatus}
 	case bulrushv1connect.BulrushServiceGetAccountProcedure, bulrushv1connect.BulrushServiceGetAccountProofsProcedure,
 		bulrushv1connect.BulrushServiceGetCommitChainProcedure, bulrushv1connect.BulrushServiceFindAccountsProcedure,
+		bulrushv1connect.BulrushServiceStreamCollectedProofsProcedure,
 		bulrushv1connect.BulrushServiceLookupTransferProcedure, bulrushv1connect.BulrushServiceGetProofProcedure,
 		bulrushv1connect.BulrushServiceGetGenesisProcedure, bulrushv1connect.BulrushServiceRequestFundsProcedure,
 		bulrushv1connect.BulrushServiceListPeersProcedure, bulrushv1connect.BulrushServiceGetExpiryProofsProcedure,

@@ -24,9 +24,7 @@ type service struct {
 	counters *counters
 	faucet   *faucet
 
-	readRecords    RecordReader
-	validatorIndex *chain.ValidatorIndex
-	findLeader     func() *chain.ValidatorIndex
+	readRecords RecordReader
 }
 
 func parseThreshold(percent uint32) (chain.Percent, error) {

@@ -184,13 +184,6 @@ func (q *resultQueue) takeAll(isLast bool) []taggedResult {
 // resultSender writes one message of a submission stream.
 type resultSender func(*bulrushv1.SubmitStreamResponse) error
 
-func encodeIndex(index *chain.ValidatorIndex) *uint32 {
-	if index == nil {
-		return nil
-	}
-	return new(uint32(*index))
-}
-
 // writeResults runs until ctx is done or a write fails.
 func (s *service) writeResults(ctx context.Context, q *resultQueue, send resultSender) {
 	defer q.lease.Release()
@@ -203,7 +196,7 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, send resultS
 			return
 		}
 		if q.isProbed.Swap(false) {
-			if q.call.writerTask.BeginStep() != nil || send(&bulrushv1.SubmitStreamResponse{ValidatorIndex: encodeIndex(s.validatorIndex)}) != nil {
+			if q.call.writerTask.BeginStep() != nil || send(new(bulrushv1.SubmitStreamResponse)) != nil {
 				return
 			}
 		}
@@ -217,12 +210,7 @@ func (s *service) writeResults(ctx context.Context, q *resultQueue, send resultS
 			results := convert.EncodeList(batch, func(queued *taggedResult) *bulrushv1.TaggedResult {
 				return convert.EncodeTaggedResult(queued.tag, &queued.result)
 			})
-			message := &bulrushv1.SubmitStreamResponse{Results: results, ValidatorIndex: encodeIndex(s.validatorIndex)}
-			message.CommitChains = q.proofs.takeUnsent(s.backend, batch)
-			if s.findLeader != nil {
-				message.LeaderIndex = encodeIndex(s.findLeader())
-			}
-			if send(message) != nil {
+			if send(&bulrushv1.SubmitStreamResponse{Results: results, CommitChains: q.proofs.takeUnsent(s.backend, batch)}) != nil {
 				return
 			}
 			q.releaseWritten(batch)

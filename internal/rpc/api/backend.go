@@ -5,6 +5,7 @@ package api
 
 import (
 	"context"
+	"iter"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -94,6 +95,9 @@ type DataBackend interface {
 	// FindSummitChain returns the commits from height up to the nearest summit proof with at least
 	// threshold, or nil. Only recent blocks have one. It does not wait or read files.
 	FindSummitChain(height chain.Height, threshold chain.Percent) *CommitChain
+	// FollowCollectedProofs yields, until ctx ends, the summit proofs of the network threshold that this node
+	// has before any other. Their blocks are not final at this node yet. A slow consumer misses some.
+	FollowCollectedProofs(ctx context.Context) iter.Seq[*CommitChain]
 }
 
 // NodeBackend describes the node itself. It responds in every state.

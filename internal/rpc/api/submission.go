@@ -82,8 +82,6 @@ type ProvisionalResult struct {
 	Height       chain.Height
 	Index        uint32
 	Path         []chain.Hash
-	// Collector is expected to have the block's summit proof first.
-	Collector chain.ValidatorIndex
 }
 
 // Result is the response for one transfer.

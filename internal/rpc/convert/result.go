@@ -81,8 +81,7 @@ func unpackPath(packed []byte) ([]chain.Hash, error) {
 // EncodeProvisionalResult encodes result for a submission stream.
 func EncodeProvisionalResult(tag uint64, result *api.ProvisionalResult) *bulrushv1.ProvisionalResult {
 	return &bulrushv1.ProvisionalResult{
-		Tag: tag, Outcome: uint32(result.Outcome), Height: uint64(result.Height), Index: result.Index,
-		Path: packPath(result.Path), CollectorIndex: uint32(result.Collector),
+		Tag: tag, Outcome: uint32(result.Outcome), Height: uint64(result.Height), Index: result.Index, Path: packPath(result.Path),
 	}
 }
 
@@ -90,8 +89,7 @@ func EncodeProvisionalResult(tag uint64, result *api.ProvisionalResult) *bulrush
 func DecodeProvisionalResult(message *bulrushv1.ProvisionalResult) (api.ProvisionalResult, error) {
 	path, err := unpackPath(message.GetPath())
 	result := api.ProvisionalResult{
-		Outcome: transfer.Outcome(min(message.GetOutcome(), math.MaxUint8)), Height: chain.Height(message.GetHeight()), Index: message.GetIndex(),
-		Path: path, Collector: chain.ValidatorIndex(min(message.GetCollectorIndex(), chain.MaxValidators)),
+		Outcome: transfer.Outcome(min(message.GetOutcome(), math.MaxUint8)), Height: chain.Height(message.GetHeight()), Index: message.GetIndex(), Path: path,
 	}
 	if err == nil && (!result.Outcome.IsValid() || result.Height == 0) {
 		err = fmt.Errorf("provisional result has outcome %s and height %d", result.Outcome, result.Height)

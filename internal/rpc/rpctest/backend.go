@@ -3,6 +3,7 @@ package rpctest
 import (
 	"context"
 	"fmt"
+	"iter"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -202,6 +203,11 @@ func (c *Chain) WaitForCommitChain(ctx context.Context, height chain.Height, thr
 		return &api.CommitChain{Certificate: blocks[len(blocks)-1].getCertificate()}, nil
 	}
 	return &api.CommitChain{Commits: []chain.Commit{blocks[height-1].Commit}, Certificate: blocks[height].getCertificate()}, nil
+}
+
+// FollowCollectedProofs implements api.Backend. The chain collects none.
+func (c *Chain) FollowCollectedProofs(ctx context.Context) iter.Seq[*api.CommitChain] {
+	return func(func(*api.CommitChain) bool) { <-ctx.Done() }
 }
 
 // FindSummitChain implements api.Backend. The chain has only certificates.

@@ -6,36 +6,35 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
-func TestAnnouncedCollectorHasTheProofFirstAndBeforeItProposes(t *testing.T) {
+func TestOneCollectorHasTheProofFirstAndBeforeItProposes(t *testing.T) {
 	t.Parallel()
-	scenario := newLongEraScenario(13)
-	scenario.Parameters.EraRounds = 100
-	collectors, blockRounds := map[chain.Hash]chain.ValidatorIndex{}, map[chain.Hash]chain.Round{}
-	provedCount, expectedCount := 0, 0
-	scenario.script = func(r *run) {
+	for name, faults := range map[string][]Fault{
+		"no faults":        nil,
+		"a leader is down": {{Kind: FaultKill, Nodes: []int{5}, Start: 500 * time.Millisecond, Duration: time.Second}},
+	} {
+		scenario := newLongEraScenario(13)
+		scenario.Parameters.EraRounds, scenario.Faults = 100, faults
 		isProved := map[chain.Hash]bool{}
-		r.observeSpeculation = func(block *chain.Block, _ *testkit.Payload, collector chain.ValidatorIndex) {
-			collectors[block.ID], blockRounds[block.ID] = collector, block.Round
-		}
-		r.observeEarlyProof = func(releaser *node, proof *chain.SummitProof) {
-			blockID := proof.Commit.BlockID
-			if isProved[blockID] {
-				return
-			}
-			isProved[blockID] = true
-			provedCount++
-			hasSentProposal := releaser.replica.GetCore().GetRound() > blockRounds[blockID]+2
-			if int(releaser.id) == int(collectors[blockID]) && !hasSentProposal {
-				expectedCount++
+		firstCount, collectedCount := 0, 0
+		scenario.script = func(r *run) {
+			r.observeEarlyProof = func(releaser *node, proof *chain.SummitProof, isCollected bool) {
+				hasSentProposal := releaser.replica.GetCore().GetRound() > proof.Proposal.Body.Round+1
+				if isCollected {
+					collectedCount++
+				}
+				if isCollected && !hasSentProposal && !isProved[proof.Commit.BlockID] {
+					firstCount++
+				}
+				isProved[proof.Commit.BlockID] = true
 			}
 		}
-	}
-	runChecked(t, scenario.moveToSecondEra())
-	if provedCount < 50 || expectedCount < provedCount*9/10 {
-		t.Errorf("%d of %d blocks were first proved by their collector before its proposal, expected nine tenths of at least 50", expectedCount, provedCount)
+		runChecked(t, scenario.moveToSecondEra())
+		if provedCount := len(isProved); provedCount < 50 || firstCount < provedCount*9/10 || collectedCount > provedCount*11/10 {
+			t.Errorf("%s: of %d blocks, a collector proved %d first and before its proposal, and %d proofs count as collected, expected both within a tenth of at least 50",
+				name, provedCount, firstCount, collectedCount)
+		}
 	}
 }
 
@@ -46,7 +45,7 @@ func TestBlockOfAnUnloggedProofSurvivesAPowerLossOfEveryNode(t *testing.T) {
 		scenario.Seed, scenario.MinDuration = seed, 2*time.Second
 		var proved chain.Commit
 		scenario.script = func(r *run) {
-			r.observeEarlyProof = func(_ *node, proof *chain.SummitProof) {
+			r.observeEarlyProof = func(_ *node, proof *chain.SummitProof, _ bool) {
 				hasLoggedProof := func(n *node) bool { return n.provenHeight >= proof.Commit.Height }
 				if r.now < time.Second || proof.Commit.OutcomeCount == 0 || slices.ContainsFunc(r.nodes, hasLoggedProof) {
 					return

@@ -30,7 +30,7 @@ type LatencySample struct {
 	Latency time.Duration
 	// BlockWait ends with the proposal of the entry's block.
 	BlockWait time.Duration
-	// EarlyLatency is that of a client beside the entry node, which also asks the expected collector for the proof.
+	// EarlyLatency is that of a client beside the entry node, which also gets the proofs of the honest collectors.
 	EarlyLatency time.Duration
 }
 
@@ -59,9 +59,9 @@ type probe struct {
 
 // proposedBlock describes a block from its first speculative execution on.
 type proposedBlock struct {
-	collector chain.ValidatorIndex
-	// provedAt is the time of the collector's early proof, or 0.
-	provedAt time.Duration
+	// collector is the first to have collected the block's proof, at provedAt, or nil.
+	collector *node
+	provedAt  time.Duration
 }
 
 // latencyMeter submits entries and follows them.
@@ -149,12 +149,11 @@ func (m *latencyMeter) submitEntry() {
 	}
 }
 
-func (m *latencyMeter) recordBlock(block *chain.Block, payload *testkit.Payload, collector chain.ValidatorIndex) {
-	if known := m.blocks[block.ID]; known != nil {
-		known.collector = collector
+func (m *latencyMeter) recordBlock(block *chain.Block, payload *testkit.Payload) {
+	if m.blocks[block.ID] != nil {
 		return
 	}
-	m.blocks[block.ID] = &proposedBlock{collector: collector}
+	m.blocks[block.ID] = new(proposedBlock)
 	for _, p := range m.probes {
 		if p.height == 0 && slices.Contains(payload.Entries, p.entry) {
 			sample := &m.result.Samples[p.sampleIndex]
@@ -163,9 +162,9 @@ func (m *latencyMeter) recordBlock(block *chain.Block, payload *testkit.Payload,
 	}
 }
 
-func (m *latencyMeter) recordEarlyProof(releaser *node, proof *chain.SummitProof) {
-	if block := m.blocks[proof.Commit.BlockID]; block != nil && block.collector == chain.ValidatorIndex(releaser.key) {
-		block.provedAt = m.run.now
+func (m *latencyMeter) recordEarlyProof(releaser *node, proof *chain.SummitProof, isCollected bool) {
+	if block := m.blocks[proof.Commit.BlockID]; block != nil && block.collector == nil && isCollected {
+		block.collector, block.provedAt = releaser, m.run.now
 	}
 }
 
@@ -180,8 +179,8 @@ func (m *latencyMeter) updateProbe(p *probe) bool {
 	sample := &m.result.Samples[p.sampleIndex]
 	sample.Latency = m.run.now - measurementStart - sample.SubmittedAt
 	sample.EarlyLatency = sample.Latency
-	if block := p.proposed; block != nil && block.provedAt != 0 {
-		arrivalTime := block.provedAt + m.run.nodes[block.collector].getPropagationDelay(p.entryNode)
+	if block := p.proposed; block != nil && block.collector != nil {
+		arrivalTime := block.provedAt + block.collector.getPropagationDelay(p.entryNode)
 		sample.EarlyLatency = min(sample.Latency, arrivalTime-measurementStart-sample.SubmittedAt)
 	}
 	return p.entryNode.provenHeight >= p.height

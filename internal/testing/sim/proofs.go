@@ -23,8 +23,8 @@ type proofRecord struct {
 	// observeProof, if set, is called for each proof that an honest node releases.
 	observeProof func(releaser *node, proof *chain.SummitProof)
 	// These are the same for early proofs, and for any node's speculation.
-	observeEarlyProof  func(releaser *node, proof *chain.SummitProof)
-	observeSpeculation func(block *chain.Block, payload *testkit.Payload, collector chain.ValidatorIndex)
+	observeEarlyProof  func(releaser *node, proof *chain.SummitProof, isCollected bool)
+	observeSpeculation func(block *chain.Block, payload *testkit.Payload)
 }
 
 // OnSummitProof checks and records a logged proof.
@@ -41,20 +41,20 @@ func (l listener) OnSummitProof(proof *chain.SummitProof) {
 }
 
 // OnEarlyProof checks a proof that the node has not logged.
-func (l listener) OnEarlyProof(proof *chain.SummitProof) {
+func (l listener) OnEarlyProof(proof *chain.SummitProof, isCollected bool) {
 	if !l.isHonest() {
 		return
 	}
 	l.checkSummitProof(proof)
 	if l.run.observeEarlyProof != nil {
-		l.run.observeEarlyProof(l.node, proof)
+		l.run.observeEarlyProof(l.node, proof, isCollected)
 	}
 }
 
-// OnSpeculation records the expected collector of the block's proof.
-func (l listener) OnSpeculation(block *chain.Block, payload application.Payload, collector chain.ValidatorIndex) {
+// OnSpeculation passes the block to observeSpeculation.
+func (l listener) OnSpeculation(block *chain.Block, payload application.Payload) {
 	if l.run.observeSpeculation != nil {
-		l.run.observeSpeculation(block, payload.(*testkit.Payload), collector)
+		l.run.observeSpeculation(block, payload.(*testkit.Payload))
 	}
 }
 

@@ -105,7 +105,7 @@ func checkContinuousReads(t *testing.T, generate func(seed uint64, validatorCoun
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			scenario, checker := generate(seed, 7), &readChecker{t: t, dropsStatements: dropsStatements}
 			scenario.script = func(r *run) {
-				r.observeEarlyProof = func(_ *node, proof *chain.SummitProof) {
+				r.observeEarlyProof = func(_ *node, proof *chain.SummitProof, _ bool) {
 					if proof.Commit.OutcomeCount != 0 && proof.Commit.Height > checker.payloadHeight {
 						checker.payloadHeight = proof.Commit.Height
 						earlyProofCount++

@@ -770,16 +770,14 @@ func (x *TaggedResult) GetFee() uint64 {
 // A transfer's position in a block that may still lose. It says nothing unless its path leads to
 // the proved commit of its height. A transfer gets any number of these, and then its TaggedResult.
 type ProvisionalResult struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Tag     uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Outcome uint32                 `protobuf:"varint,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Height  uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	Index   uint32                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Path    []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
-	// The validator that is expected to have the block's summit proof first.
-	CollectorIndex uint32 `protobuf:"varint,6,opt,name=collector_index,json=collectorIndex,proto3" json:"collector_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Outcome       uint32                 `protobuf:"varint,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Index         uint32                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Path          []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProvisionalResult) Reset() {
@@ -847,21 +845,9 @@ func (x *ProvisionalResult) GetPath() []byte {
 	return nil
 }
 
-func (x *ProvisionalResult) GetCollectorIndex() uint32 {
-	if x != nil {
-		return x.CollectorIndex
-	}
-	return 0
-}
-
 type SubmitStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*TaggedResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	// The responding node's index in the genesis file; absent on an observer.
-	ValidatorIndex *uint32 `protobuf:"varint,2,opt,name=validator_index,json=validatorIndex,proto3,oneof" json:"validator_index,omitempty"`
-	// The validator that collects the next summit proof and certificate, and so has them first.
-	// Both indexes are unproved hints.
-	LeaderIndex *uint32 `protobuf:"varint,3,opt,name=leader_index,json=leaderIndex,proto3,oneof" json:"leader_index,omitempty"`
 	// Summit proofs for the heights of the results, if the node has them and has not just sent them.
 	CommitChains       []*CommitChain       `protobuf:"bytes,4,rep,name=commit_chains,json=commitChains,proto3" json:"commit_chains,omitempty"`
 	ProvisionalResults []*ProvisionalResult `protobuf:"bytes,5,rep,name=provisional_results,json=provisionalResults,proto3" json:"provisional_results,omitempty"`
@@ -904,20 +890,6 @@ func (x *SubmitStreamResponse) GetResults() []*TaggedResult {
 		return x.Results
 	}
 	return nil
-}
-
-func (x *SubmitStreamResponse) GetValidatorIndex() uint32 {
-	if x != nil && x.ValidatorIndex != nil {
-		return *x.ValidatorIndex
-	}
-	return 0
-}
-
-func (x *SubmitStreamResponse) GetLeaderIndex() uint32 {
-	if x != nil && x.LeaderIndex != nil {
-		return *x.LeaderIndex
-	}
-	return 0
 }
 
 func (x *SubmitStreamResponse) GetCommitChains() []*CommitChain {
@@ -3017,6 +2989,87 @@ func (x *StreamCommitChainsResponse) GetCommitChain() *CommitChain {
 	return nil
 }
 
+type StreamCollectedProofsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamCollectedProofsRequest) Reset() {
+	*x = StreamCollectedProofsRequest{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamCollectedProofsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamCollectedProofsRequest) ProtoMessage() {}
+
+func (x *StreamCollectedProofsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamCollectedProofsRequest.ProtoReflect.Descriptor instead.
+func (*StreamCollectedProofsRequest) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
+}
+
+type StreamCollectedProofsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A summit proof without further commits.
+	CommitChain   *CommitChain `protobuf:"bytes,1,opt,name=commit_chain,json=commitChain,proto3" json:"commit_chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamCollectedProofsResponse) Reset() {
+	*x = StreamCollectedProofsResponse{}
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamCollectedProofsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamCollectedProofsResponse) ProtoMessage() {}
+
+func (x *StreamCollectedProofsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamCollectedProofsResponse.ProtoReflect.Descriptor instead.
+func (*StreamCollectedProofsResponse) Descriptor() ([]byte, []int) {
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *StreamCollectedProofsResponse) GetCommitChain() *CommitChain {
+	if x != nil {
+		return x.CommitChain
+	}
+	return nil
+}
+
 // The detail of an out_of_range error, and of not_found from a node that lacks blocks.
 type Pruned struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -3027,7 +3080,7 @@ type Pruned struct {
 
 func (x *Pruned) Reset() {
 	*x = Pruned{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3092,7 @@ func (x *Pruned) String() string {
 func (*Pruned) ProtoMessage() {}
 
 func (x *Pruned) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[43]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3105,7 @@ func (x *Pruned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pruned.ProtoReflect.Descriptor instead.
 func (*Pruned) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{43}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Pruned) GetEarliestHeight() uint64 {
@@ -3070,7 +3123,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3135,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[44]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3148,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{44}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
 }
 
 type CatchUpProgress struct {
@@ -3111,7 +3164,7 @@ type CatchUpProgress struct {
 
 func (x *CatchUpProgress) Reset() {
 	*x = CatchUpProgress{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3176,7 @@ func (x *CatchUpProgress) String() string {
 func (*CatchUpProgress) ProtoMessage() {}
 
 func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[45]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3189,7 @@ func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
 func (*CatchUpProgress) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{45}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CatchUpProgress) GetPhase() string {
@@ -3213,7 +3266,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3278,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[46]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3291,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{46}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetStatusResponse) GetState() string {
@@ -3417,7 +3470,7 @@ type ListPeersRequest struct {
 
 func (x *ListPeersRequest) Reset() {
 	*x = ListPeersRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3482,7 @@ func (x *ListPeersRequest) String() string {
 func (*ListPeersRequest) ProtoMessage() {}
 
 func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[47]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3495,7 @@ func (x *ListPeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersRequest.ProtoReflect.Descriptor instead.
 func (*ListPeersRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{47}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
 }
 
 type Peer struct {
@@ -3471,7 +3524,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3536,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[48]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3549,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{48}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Peer) GetPublicKey() string {
@@ -3606,7 +3659,7 @@ type ListPeersResponse struct {
 
 func (x *ListPeersResponse) Reset() {
 	*x = ListPeersResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3671,7 @@ func (x *ListPeersResponse) String() string {
 func (*ListPeersResponse) ProtoMessage() {}
 
 func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[49]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3684,7 @@ func (x *ListPeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeersResponse.ProtoReflect.Descriptor instead.
 func (*ListPeersResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{49}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListPeersResponse) GetPeers() []*Peer {
@@ -3649,7 +3702,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3714,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[50]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3727,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{50}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
 }
 
 type Evidence struct {
@@ -3691,7 +3744,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3756,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[51]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3769,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{51}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Evidence) GetValidator() string {
@@ -3756,7 +3809,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3821,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[52]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3834,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{52}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3799,7 +3852,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3864,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[53]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3877,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{53}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{55}
 }
 
 type GetGenesisResponse struct {
@@ -3838,7 +3891,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +3903,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[54]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3916,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{54}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetGenesisResponse) GetChainId() string {
@@ -3889,7 +3942,7 @@ type RequestFundsRequest struct {
 
 func (x *RequestFundsRequest) Reset() {
 	*x = RequestFundsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +3954,7 @@ func (x *RequestFundsRequest) String() string {
 func (*RequestFundsRequest) ProtoMessage() {}
 
 func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[55]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +3967,7 @@ func (x *RequestFundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsRequest.ProtoReflect.Descriptor instead.
 func (*RequestFundsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{55}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RequestFundsRequest) GetAddress() string {
@@ -3934,7 +3987,7 @@ type RequestFundsResponse struct {
 
 func (x *RequestFundsResponse) Reset() {
 	*x = RequestFundsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +3999,7 @@ func (x *RequestFundsResponse) String() string {
 func (*RequestFundsResponse) ProtoMessage() {}
 
 func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[56]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4012,7 @@ func (x *RequestFundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestFundsResponse.ProtoReflect.Descriptor instead.
 func (*RequestFundsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{56}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RequestFundsResponse) GetTransfer() *Transfer {
@@ -3987,7 +4040,7 @@ type ReadRecordsRequest struct {
 
 func (x *ReadRecordsRequest) Reset() {
 	*x = ReadRecordsRequest{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[57]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4052,7 @@ func (x *ReadRecordsRequest) String() string {
 func (*ReadRecordsRequest) ProtoMessage() {}
 
 func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[57]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4065,7 @@ func (x *ReadRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{57}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadRecordsRequest) GetLastHeight() uint64 {
@@ -4041,7 +4094,7 @@ type ReadRecordsResponse struct {
 
 func (x *ReadRecordsResponse) Reset() {
 	*x = ReadRecordsResponse{}
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[58]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4106,7 @@ func (x *ReadRecordsResponse) String() string {
 func (*ReadRecordsResponse) ProtoMessage() {}
 
 func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulrush_v1_bulrush_proto_msgTypes[58]
+	mi := &file_bulrush_v1_bulrush_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4119,7 @@ func (x *ReadRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{58}
+	return file_bulrush_v1_bulrush_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadRecordsResponse) GetRecords() [][]byte {
@@ -4158,22 +4211,17 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x04path\x18\t \x01(\fR\x04path\x12\"\n" +
 	"\rblock_time_ms\x18\f \x01(\x04R\vblockTimeMs\x12\x10\n" +
 	"\x03fee\x18\r \x01(\x04R\x03feeJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\fR\bconflictR\x10signature_prefix\"\xaa\x01\n" +
+	"\x10\vJ\x04\b\v\x10\fR\bconflictR\x10signature_prefix\"\x98\x01\n" +
 	"\x11ProvisionalResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\rR\x05index\x12\x12\n" +
-	"\x04path\x18\x05 \x01(\fR\x04path\x12'\n" +
-	"\x0fcollector_index\x18\x06 \x01(\rR\x0ecollectorIndex\"\xd3\x02\n" +
+	"\x04path\x18\x05 \x01(\fR\x04pathJ\x04\b\x06\x10\aR\x0fcollector_index\"\x83\x02\n" +
 	"\x14SubmitStreamResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.bulrush.v1.TaggedResultR\aresults\x12,\n" +
-	"\x0fvalidator_index\x18\x02 \x01(\rH\x00R\x0evalidatorIndex\x88\x01\x01\x12&\n" +
-	"\fleader_index\x18\x03 \x01(\rH\x01R\vleaderIndex\x88\x01\x01\x12<\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.bulrush.v1.TaggedResultR\aresults\x12<\n" +
 	"\rcommit_chains\x18\x04 \x03(\v2\x17.bulrush.v1.CommitChainR\fcommitChains\x12N\n" +
-	"\x13provisional_results\x18\x05 \x03(\v2\x1d.bulrush.v1.ProvisionalResultR\x12provisionalResultsB\x12\n" +
-	"\x10_validator_indexB\x0f\n" +
-	"\r_leader_index\"q\n" +
+	"\x13provisional_results\x18\x05 \x03(\v2\x1d.bulrush.v1.ProvisionalResultR\x12provisionalResultsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04R\x0fvalidator_indexR\fleader_index\"q\n" +
 	"\x15LookupTransferRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x11threshold_percent\x18\x02 \x01(\rR\x10thresholdPercent\x12\x1b\n" +
@@ -4323,6 +4371,9 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"fromHeight\x12+\n" +
 	"\x11threshold_percent\x18\x02 \x01(\rR\x10thresholdPercent\"X\n" +
 	"\x1aStreamCommitChainsResponse\x12:\n" +
+	"\fcommit_chain\x18\x01 \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"\x1e\n" +
+	"\x1cStreamCollectedProofsRequest\"[\n" +
+	"\x1dStreamCollectedProofsResponse\x12:\n" +
 	"\fcommit_chain\x18\x01 \x01(\v2\x17.bulrush.v1.CommitChainR\vcommitChain\"1\n" +
 	"\x06Pruned\x12'\n" +
 	"\x0fearliest_height\x18\x01 \x01(\x04R\x0eearliestHeight\"\x12\n" +
@@ -4406,7 +4457,7 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\"Q\n" +
 	"\x13ReadRecordsResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12 \n" +
-	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\xe4\x10\n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate2\xd4\x11\n" +
 	"\x0eBulrushService\x12l\n" +
 	"\x15GetTransferParameters\x12(.bulrush.v1.GetTransferParametersRequest\x1a).bulrush.v1.GetTransferParametersResponse\x12?\n" +
 	"\x06Submit\x12\x19.bulrush.v1.SubmitRequest\x1a\x1a.bulrush.v1.SubmitResponse\x12U\n" +
@@ -4426,7 +4477,8 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\fStreamBlocks\x12\x1f.bulrush.v1.StreamBlocksRequest\x1a .bulrush.v1.StreamBlocksResponse0\x01\x12N\n" +
 	"\vReadRecords\x12\x1e.bulrush.v1.ReadRecordsRequest\x1a\x1f.bulrush.v1.ReadRecordsResponse\x12W\n" +
 	"\x0eGetCommitChain\x12!.bulrush.v1.GetCommitChainRequest\x1a\".bulrush.v1.GetCommitChainResponse\x12e\n" +
-	"\x12StreamCommitChains\x12%.bulrush.v1.StreamCommitChainsRequest\x1a&.bulrush.v1.StreamCommitChainsResponse0\x01\x12H\n" +
+	"\x12StreamCommitChains\x12%.bulrush.v1.StreamCommitChainsRequest\x1a&.bulrush.v1.StreamCommitChainsResponse0\x01\x12n\n" +
+	"\x15StreamCollectedProofs\x12(.bulrush.v1.StreamCollectedProofsRequest\x1a).bulrush.v1.StreamCollectedProofsResponse0\x01\x12H\n" +
 	"\tGetStatus\x12\x1c.bulrush.v1.GetStatusRequest\x1a\x1d.bulrush.v1.GetStatusResponse\x12H\n" +
 	"\tListPeers\x12\x1c.bulrush.v1.ListPeersRequest\x1a\x1d.bulrush.v1.ListPeersResponse\x12Q\n" +
 	"\fListEvidence\x12\x1f.bulrush.v1.ListEvidenceRequest\x1a .bulrush.v1.ListEvidenceResponse\x12K\n" +
@@ -4449,7 +4501,7 @@ func file_bulrush_v1_bulrush_proto_rawDescGZIP() []byte {
 	return file_bulrush_v1_bulrush_proto_rawDescData
 }
 
-var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_bulrush_v1_bulrush_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*Transfer)(nil),                      // 0: bulrush.v1.Transfer
 	(*GetTransferParametersRequest)(nil),  // 1: bulrush.v1.GetTransferParametersRequest
@@ -4494,28 +4546,30 @@ var file_bulrush_v1_bulrush_proto_goTypes = []any{
 	(*GetCommitChainResponse)(nil),        // 40: bulrush.v1.GetCommitChainResponse
 	(*StreamCommitChainsRequest)(nil),     // 41: bulrush.v1.StreamCommitChainsRequest
 	(*StreamCommitChainsResponse)(nil),    // 42: bulrush.v1.StreamCommitChainsResponse
-	(*Pruned)(nil),                        // 43: bulrush.v1.Pruned
-	(*GetStatusRequest)(nil),              // 44: bulrush.v1.GetStatusRequest
-	(*CatchUpProgress)(nil),               // 45: bulrush.v1.CatchUpProgress
-	(*GetStatusResponse)(nil),             // 46: bulrush.v1.GetStatusResponse
-	(*ListPeersRequest)(nil),              // 47: bulrush.v1.ListPeersRequest
-	(*Peer)(nil),                          // 48: bulrush.v1.Peer
-	(*ListPeersResponse)(nil),             // 49: bulrush.v1.ListPeersResponse
-	(*ListEvidenceRequest)(nil),           // 50: bulrush.v1.ListEvidenceRequest
-	(*Evidence)(nil),                      // 51: bulrush.v1.Evidence
-	(*ListEvidenceResponse)(nil),          // 52: bulrush.v1.ListEvidenceResponse
-	(*GetGenesisRequest)(nil),             // 53: bulrush.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),            // 54: bulrush.v1.GetGenesisResponse
-	(*RequestFundsRequest)(nil),           // 55: bulrush.v1.RequestFundsRequest
-	(*RequestFundsResponse)(nil),          // 56: bulrush.v1.RequestFundsResponse
-	(*ReadRecordsRequest)(nil),            // 57: bulrush.v1.ReadRecordsRequest
-	(*ReadRecordsResponse)(nil),           // 58: bulrush.v1.ReadRecordsResponse
-	(*ListTransitionsRequest)(nil),        // 59: bulrush.v1.ListTransitionsRequest
-	(*SubmitChangeRequest)(nil),           // 60: bulrush.v1.SubmitChangeRequest
-	(*ListValidatorsRequest)(nil),         // 61: bulrush.v1.ListValidatorsRequest
-	(*ListTransitionsResponse)(nil),       // 62: bulrush.v1.ListTransitionsResponse
-	(*SubmitChangeResponse)(nil),          // 63: bulrush.v1.SubmitChangeResponse
-	(*ListValidatorsResponse)(nil),        // 64: bulrush.v1.ListValidatorsResponse
+	(*StreamCollectedProofsRequest)(nil),  // 43: bulrush.v1.StreamCollectedProofsRequest
+	(*StreamCollectedProofsResponse)(nil), // 44: bulrush.v1.StreamCollectedProofsResponse
+	(*Pruned)(nil),                        // 45: bulrush.v1.Pruned
+	(*GetStatusRequest)(nil),              // 46: bulrush.v1.GetStatusRequest
+	(*CatchUpProgress)(nil),               // 47: bulrush.v1.CatchUpProgress
+	(*GetStatusResponse)(nil),             // 48: bulrush.v1.GetStatusResponse
+	(*ListPeersRequest)(nil),              // 49: bulrush.v1.ListPeersRequest
+	(*Peer)(nil),                          // 50: bulrush.v1.Peer
+	(*ListPeersResponse)(nil),             // 51: bulrush.v1.ListPeersResponse
+	(*ListEvidenceRequest)(nil),           // 52: bulrush.v1.ListEvidenceRequest
+	(*Evidence)(nil),                      // 53: bulrush.v1.Evidence
+	(*ListEvidenceResponse)(nil),          // 54: bulrush.v1.ListEvidenceResponse
+	(*GetGenesisRequest)(nil),             // 55: bulrush.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),            // 56: bulrush.v1.GetGenesisResponse
+	(*RequestFundsRequest)(nil),           // 57: bulrush.v1.RequestFundsRequest
+	(*RequestFundsResponse)(nil),          // 58: bulrush.v1.RequestFundsResponse
+	(*ReadRecordsRequest)(nil),            // 59: bulrush.v1.ReadRecordsRequest
+	(*ReadRecordsResponse)(nil),           // 60: bulrush.v1.ReadRecordsResponse
+	(*ListTransitionsRequest)(nil),        // 61: bulrush.v1.ListTransitionsRequest
+	(*SubmitChangeRequest)(nil),           // 62: bulrush.v1.SubmitChangeRequest
+	(*ListValidatorsRequest)(nil),         // 63: bulrush.v1.ListValidatorsRequest
+	(*ListTransitionsResponse)(nil),       // 64: bulrush.v1.ListTransitionsResponse
+	(*SubmitChangeResponse)(nil),          // 65: bulrush.v1.SubmitChangeResponse
+	(*ListValidatorsResponse)(nil),        // 66: bulrush.v1.ListValidatorsResponse
 }
 var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	14, // 0: bulrush.v1.GetTransferParametersResponse.commit_chain:type_name -> bulrush.v1.CommitChain
@@ -4547,66 +4601,69 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	33, // 26: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
 	14, // 27: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
 	14, // 28: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	45, // 29: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
-	48, // 30: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
-	51, // 31: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
-	0,  // 32: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
-	3,  // 33: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	1,  // 34: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
-	4,  // 35: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	6,  // 36: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	6,  // 37: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
-	10, // 38: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	15, // 39: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	18, // 40: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
-	21, // 41: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	23, // 42: bulrush.v1.BulrushService.FindAccounts:input_type -> bulrush.v1.FindAccountsRequest
-	25, // 43: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
-	29, // 44: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	31, // 45: bulrush.v1.BulrushService.ReadDeposits:input_type -> bulrush.v1.ReadDepositsRequest
-	35, // 46: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	37, // 47: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	57, // 48: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
-	39, // 49: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	41, // 50: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	44, // 51: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	47, // 52: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	50, // 53: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	53, // 54: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	59, // 55: bulrush.v1.BulrushService.ListTransitions:input_type -> bulrush.v1.ListTransitionsRequest
-	60, // 56: bulrush.v1.BulrushService.SubmitChange:input_type -> bulrush.v1.SubmitChangeRequest
-	61, // 57: bulrush.v1.BulrushService.ListValidators:input_type -> bulrush.v1.ListValidatorsRequest
-	55, // 58: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	2,  // 59: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
-	5,  // 60: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	9,  // 61: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	9,  // 62: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
-	11, // 63: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	16, // 64: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	20, // 65: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
-	22, // 66: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	24, // 67: bulrush.v1.BulrushService.FindAccounts:output_type -> bulrush.v1.FindAccountsResponse
-	27, // 68: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
-	30, // 69: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	32, // 70: bulrush.v1.BulrushService.ReadDeposits:output_type -> bulrush.v1.ReadDepositsResponse
-	36, // 71: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	38, // 72: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	58, // 73: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	40, // 74: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	42, // 75: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	46, // 76: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	49, // 77: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	52, // 78: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	54, // 79: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	62, // 80: bulrush.v1.BulrushService.ListTransitions:output_type -> bulrush.v1.ListTransitionsResponse
-	63, // 81: bulrush.v1.BulrushService.SubmitChange:output_type -> bulrush.v1.SubmitChangeResponse
-	64, // 82: bulrush.v1.BulrushService.ListValidators:output_type -> bulrush.v1.ListValidatorsResponse
-	56, // 83: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	59, // [59:84] is the sub-list for method output_type
-	34, // [34:59] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	14, // 29: bulrush.v1.StreamCollectedProofsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	47, // 30: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
+	50, // 31: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
+	53, // 32: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
+	0,  // 33: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
+	3,  // 34: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
+	1,  // 35: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
+	4,  // 36: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	6,  // 37: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	6,  // 38: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
+	10, // 39: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	15, // 40: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	18, // 41: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
+	21, // 42: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	23, // 43: bulrush.v1.BulrushService.FindAccounts:input_type -> bulrush.v1.FindAccountsRequest
+	25, // 44: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
+	29, // 45: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	31, // 46: bulrush.v1.BulrushService.ReadDeposits:input_type -> bulrush.v1.ReadDepositsRequest
+	35, // 47: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	37, // 48: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	59, // 49: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	39, // 50: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	41, // 51: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	43, // 52: bulrush.v1.BulrushService.StreamCollectedProofs:input_type -> bulrush.v1.StreamCollectedProofsRequest
+	46, // 53: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	49, // 54: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	52, // 55: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	55, // 56: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	61, // 57: bulrush.v1.BulrushService.ListTransitions:input_type -> bulrush.v1.ListTransitionsRequest
+	62, // 58: bulrush.v1.BulrushService.SubmitChange:input_type -> bulrush.v1.SubmitChangeRequest
+	63, // 59: bulrush.v1.BulrushService.ListValidators:input_type -> bulrush.v1.ListValidatorsRequest
+	57, // 60: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	2,  // 61: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
+	5,  // 62: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	9,  // 63: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	9,  // 64: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
+	11, // 65: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	16, // 66: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	20, // 67: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
+	22, // 68: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	24, // 69: bulrush.v1.BulrushService.FindAccounts:output_type -> bulrush.v1.FindAccountsResponse
+	27, // 70: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
+	30, // 71: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	32, // 72: bulrush.v1.BulrushService.ReadDeposits:output_type -> bulrush.v1.ReadDepositsResponse
+	36, // 73: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	38, // 74: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	60, // 75: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	40, // 76: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	42, // 77: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	44, // 78: bulrush.v1.BulrushService.StreamCollectedProofs:output_type -> bulrush.v1.StreamCollectedProofsResponse
+	48, // 79: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	51, // 80: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	54, // 81: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	56, // 82: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	64, // 83: bulrush.v1.BulrushService.ListTransitions:output_type -> bulrush.v1.ListTransitionsResponse
+	65, // 84: bulrush.v1.BulrushService.SubmitChange:output_type -> bulrush.v1.SubmitChangeResponse
+	66, // 85: bulrush.v1.BulrushService.ListValidators:output_type -> bulrush.v1.ListValidatorsResponse
+	58, // 86: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	61, // [61:87] is the sub-list for method output_type
+	35, // [35:61] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_bulrush_v1_bulrush_proto_init() }
@@ -4616,14 +4673,13 @@ func file_bulrush_v1_bulrush_proto_init() {
 	}
 	file_bulrush_v1_membership_proto_init()
 	file_bulrush_v1_bulrush_proto_msgTypes[0].OneofWrappers = []any{}
-	file_bulrush_v1_bulrush_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulrush_v1_bulrush_proto_rawDesc), len(file_bulrush_v1_bulrush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

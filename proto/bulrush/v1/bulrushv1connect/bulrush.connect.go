@@ -86,6 +86,9 @@ const (
 	// BulrushServiceStreamCommitChainsProcedure is the fully-qualified name of the BulrushService's
 	// StreamCommitChains RPC.
 	BulrushServiceStreamCommitChainsProcedure = "/bulrush.v1.BulrushService/StreamCommitChains"
+	// BulrushServiceStreamCollectedProofsProcedure is the fully-qualified name of the BulrushService's
+	// StreamCollectedProofs RPC.
+	BulrushServiceStreamCollectedProofsProcedure = "/bulrush.v1.BulrushService/StreamCollectedProofs"
 	// BulrushServiceGetStatusProcedure is the fully-qualified name of the BulrushService's GetStatus
 	// RPC.
 	BulrushServiceGetStatusProcedure = "/bulrush.v1.BulrushService/GetStatus"
@@ -148,6 +151,8 @@ type BulrushServiceClient interface {
 	GetCommitChain(context.Context, *connect.Request[v1.GetCommitChainRequest]) (*connect.Response[v1.GetCommitChainResponse], error)
 	// Streams each new certificate with the commits since the previous one.
 	StreamCommitChains(context.Context, *connect.Request[v1.StreamCommitChainsRequest]) (*connect.ServerStreamForClient[v1.StreamCommitChainsResponse], error)
+	// Streams the summit proofs of 33% that this validator assembles as a leader, before any other node has them.
+	StreamCollectedProofs(context.Context, *connect.Request[v1.StreamCollectedProofsRequest]) (*connect.ServerStreamForClient[v1.StreamCollectedProofsResponse], error)
 	// Returns the node's state and, if it is not finalizing, the cause.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// Lists the other validators and the connected observers.
@@ -279,6 +284,12 @@ func NewBulrushServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(bulrushServiceMethods.ByName("StreamCommitChains")),
 			connect.WithClientOptions(opts...),
 		),
+		streamCollectedProofs: connect.NewClient[v1.StreamCollectedProofsRequest, v1.StreamCollectedProofsResponse](
+			httpClient,
+			baseURL+BulrushServiceStreamCollectedProofsProcedure,
+			connect.WithSchema(bulrushServiceMethods.ByName("StreamCollectedProofs")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+BulrushServiceGetStatusProcedure,
@@ -349,6 +360,7 @@ type bulrushServiceClient struct {
 	readRecords           *connect.Client[v1.ReadRecordsRequest, v1.ReadRecordsResponse]
 	getCommitChain        *connect.Client[v1.GetCommitChainRequest, v1.GetCommitChainResponse]
 	streamCommitChains    *connect.Client[v1.StreamCommitChainsRequest, v1.StreamCommitChainsResponse]
+	streamCollectedProofs *connect.Client[v1.StreamCollectedProofsRequest, v1.StreamCollectedProofsResponse]
 	getStatus             *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	listPeers             *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
 	listEvidence          *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
@@ -444,6 +456,11 @@ func (c *bulrushServiceClient) StreamCommitChains(ctx context.Context, req *conn
 	return c.streamCommitChains.CallServerStream(ctx, req)
 }
 
+// StreamCollectedProofs calls bulrush.v1.BulrushService.StreamCollectedProofs.
+func (c *bulrushServiceClient) StreamCollectedProofs(ctx context.Context, req *connect.Request[v1.StreamCollectedProofsRequest]) (*connect.ServerStreamForClient[v1.StreamCollectedProofsResponse], error) {
+	return c.streamCollectedProofs.CallServerStream(ctx, req)
+}
+
 // GetStatus calls bulrush.v1.BulrushService.GetStatus.
 func (c *bulrushServiceClient) GetStatus(ctx context.Context, req *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	return c.getStatus.CallUnary(ctx, req)
@@ -520,6 +537,8 @@ type BulrushServiceHandler interface {
 	GetCommitChain(context.Context, *connect.Request[v1.GetCommitChainRequest]) (*connect.Response[v1.GetCommitChainResponse], error)
 	// Streams each new certificate with the commits since the previous one.
 	StreamCommitChains(context.Context, *connect.Request[v1.StreamCommitChainsRequest], *connect.ServerStream[v1.StreamCommitChainsResponse]) error
+	// Streams the summit proofs of 33% that this validator assembles as a leader, before any other node has them.
+	StreamCollectedProofs(context.Context, *connect.Request[v1.StreamCollectedProofsRequest], *connect.ServerStream[v1.StreamCollectedProofsResponse]) error
 	// Returns the node's state and, if it is not finalizing, the cause.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// Lists the other validators and the connected observers.
@@ -647,6 +666,12 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 		connect.WithSchema(bulrushServiceMethods.ByName("StreamCommitChains")),
 		connect.WithHandlerOptions(opts...),
 	)
+	bulrushServiceStreamCollectedProofsHandler := connect.NewServerStreamHandler(
+		BulrushServiceStreamCollectedProofsProcedure,
+		svc.StreamCollectedProofs,
+		connect.WithSchema(bulrushServiceMethods.ByName("StreamCollectedProofs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	bulrushServiceGetStatusHandler := connect.NewUnaryHandler(
 		BulrushServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -731,6 +756,8 @@ func NewBulrushServiceHandler(svc BulrushServiceHandler, opts ...connect.Handler
 			bulrushServiceGetCommitChainHandler.ServeHTTP(w, r)
 		case BulrushServiceStreamCommitChainsProcedure:
 			bulrushServiceStreamCommitChainsHandler.ServeHTTP(w, r)
+		case BulrushServiceStreamCollectedProofsProcedure:
+			bulrushServiceStreamCollectedProofsHandler.ServeHTTP(w, r)
 		case BulrushServiceGetStatusProcedure:
 			bulrushServiceGetStatusHandler.ServeHTTP(w, r)
 		case BulrushServiceListPeersProcedure:
@@ -822,6 +849,10 @@ func (UnimplementedBulrushServiceHandler) GetCommitChain(context.Context, *conne
 
 func (UnimplementedBulrushServiceHandler) StreamCommitChains(context.Context, *connect.Request[v1.StreamCommitChainsRequest], *connect.ServerStream[v1.StreamCommitChainsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.StreamCommitChains is not implemented"))
+}
+
+func (UnimplementedBulrushServiceHandler) StreamCollectedProofs(context.Context, *connect.Request[v1.StreamCollectedProofsRequest], *connect.ServerStream[v1.StreamCollectedProofsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("bulrush.v1.BulrushService.StreamCollectedProofs is not implemented"))
 }
 
 func (UnimplementedBulrushServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
