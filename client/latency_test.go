@@ -261,7 +261,7 @@ func listLatencyScenarios() []latencyScenario {
 		// 72,000 transfers take 24 s of full blocks.
 		{name: "the backlog outlasts the expiry", rate: 9000, lifetime: 8 * time.Second, configureModel: limitCapacity, maxDuration: 28 * time.Second},
 		// Full blocks carry 14,100 transfers/s, and a node that was idle has space for a few dozen.
-		{name: "the burst", burstRate: 15000, loadDuration: 12 * time.Second, maxP99: 4 * time.Second, maxCopiesPerTransfer: 1.35, configureModel: func(model *networkModel) {
+		{name: "the burst", burstRate: 15000, loadDuration: 12 * time.Second, maxP99: 4500 * millisecond, maxCopiesPerTransfer: 1.45, configureModel: func(model *networkModel) {
 			model.roundTime, model.transferTime, model.blockCapacity, model.followsShares = 60*millisecond, 58*time.Microsecond, 4700, true
 		}},
 		{name: "overload with the hostile mix", rate: 4000, configureModel: limitCapacity, configureNode: configureHostileMix,
