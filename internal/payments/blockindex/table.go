@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"iter"
+	"runtime"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -74,6 +75,12 @@ func (t *table) resetTable(first chain.Height) {
 // addBlock adds the hashes of the block at t.end, each one once.
 func (t *table) addBlock(hashes []uint64) {
 	blockStart := uint32(len(t.entries))
+	// A loop of only loads overlaps its cache misses, which the loop below does not.
+	var loaded uint32
+	for _, hash := range hashes {
+		loaded ^= t.heads[hash>>(64-bucketBits)]
+	}
+	runtime.KeepAlive(loaded)
 	for _, hash := range hashes {
 		entry, head := hash|uint64(t.end-t.first), &t.heads[hash>>(64-bucketBits)]
 		link := *head

@@ -4,12 +4,16 @@ package simd
 
 import (
 	"math/bits"
+	"runtime"
 	"sync/atomic"
 	"unsafe"
 )
 
 // hintCount keeps the hints at 4 MiB. Three in four transfers of a million Zipf-distributed senders find theirs.
 const hintCount = 1 << 17
+
+// hintGroupSize is the number of hints of one loadHints, which stay in the first-level cache until they are applied.
+const hintGroupSize = 8 * batchWidth
 
 // hints holds the x coordinates of recently used keys, by the hash of the key. A hint counts only if it satisfies the curve
 // equation with the key's y, which costs a twentieth of a square root. So the table needs no tags and no lock: a hint of another
@@ -45,10 +49,6 @@ func (w *workspace) decompressTerms() bool {
 	firstHinted := w.terms.firstWide / batchWidth * batchWidth
 	w.terms.points = resizeSlice(w.terms.points, (len(w.encodings)+batchWidth-1)/batchWidth)
 	for first := 0; first < firstHinted; first += batchWidth {
-		// A hint misses every cache and the TLB, which would cost a third of a square root. These square roots hide that.
-		for term := w.terms.firstWide + first; term < min(w.terms.firstWide+first+batchWidth, len(w.encodings)); term++ {
-			prefetchLineAVX2(unsafe.Pointer(w.getHint(term)))
-		}
 		for _, next := range w.encodings[first+batchWidth : min(first+2*batchWidth, len(w.encodings))] {
 			prefetchLineAVX2(unsafe.Pointer(next))
 		}
@@ -58,6 +58,9 @@ func (w *workspace) decompressTerms() bool {
 	}
 	w.missedTerms = w.missedTerms[:0]
 	for first := firstHinted; first < len(w.encodings); first += batchWidth {
+		if (first-firstHinted)%hintGroupSize == 0 {
+			w.loadHints(max(first, w.terms.firstWide), min(first+hintGroupSize, len(w.encodings)))
+		}
 		w.applyHints(first, min(batchWidth, len(w.encodings)-first))
 	}
 	for missed := w.missedTerms; len(missed) != 0; {
@@ -73,6 +76,15 @@ func (w *workspace) decompressTerms() bool {
 // getHint requires the term of a key.
 func (w *workspace) getHint(term int) *hint {
 	return &hints[w.keyHashes[term-w.terms.firstWide]>>32%hintCount]
+}
+
+// loadHints reads the hint and the key of each term from first to below end, and nothing else, so that their cache misses overlap.
+func (w *workspace) loadHints(first, end int) {
+	var loaded uint64
+	for term := first; term < end; term++ {
+		loaded ^= w.getHint(term)[0].Load() ^ uint64(w.encodings[term][0]^w.encodings[term][31])
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // applyHints decompresses count terms of one batch, apart from those that it appends to missedTerms.
