@@ -117,7 +117,7 @@ func (h *testHome) requireBlocksKept(initialContents []byte) {
 // a power loss, and calls check. The last calls follow a complete start.
 func forEachInterruption(t *testing.T, createHome func(seed int) *testHome, ledgerHeight int, check func(*testHome)) {
 	for _, loseData := range []func(*memfs.FS){(*memfs.FS).Restart, (*memfs.FS).Crash} {
-		for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex++ {
+		for crashIndex, hasCrashed := 1, true; hasCrashed; crashIndex += testutil.SelectCoverage(3, 1) {
 			h := createHome(crashIndex)
 			initialContents := h.readBlockFiles()
 			h.fileSystem.CrashAt(crashIndex)
