@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -130,7 +131,10 @@ func (c *Client) GetActivationNonce(ctx context.Context, address Address) (uint6
 // activation. Without needsEarlier, a missing earlier state is zero, which has the right EntryCount for height 0.
 func (c *Client) findEnclosingStates(ctx context.Context, address Address, height Height, needsEarlier bool) (earlier, later provedState, _ error) {
 	request := &bulrushv1.GetAccountProofsRequest{Address: address.String(), Height: uint64(height)}
-	states, err := runQuery(ctx, c.Inspector, c.getArchivePolicy(), func(ctx context.Context, target *node) (states [2]provedState, _ error) {
+	// An earlier state that leaked keys may have signed yields to the later one of another archive.
+	isTrusted := func(states [2]provedState) bool { return states[0].Height >= c.findMinStateHeight(height) }
+	isSufficient := func(responses [][2]provedState) bool { return slices.ContainsFunc(responses, isTrusted) }
+	responses, err := collectResponses(ctx, c.Inspector, c.getArchivePolicy(), isSufficient, func(ctx context.Context, target *node) (states [2]provedState, _ error) {
 		response, err := callMethod(ctx, target, service.GetAccountProofs, request)
 		for index, message := range []*bulrushv1.AccountProof{response.GetEarlier(), response.GetLater()} {
 			if err == nil && (message != nil || index == 1) {
@@ -146,5 +150,9 @@ func (c *Client) findEnclosingStates(ctx context.Context, address Address, heigh
 		}
 		return states, err
 	})
-	return states[0], states[1], err
+	if err != nil {
+		return earlier, later, err
+	}
+	states := slices.MaxFunc(responses, func(a, b [2]provedState) int { return cmp.Compare(a[0].Height, b[0].Height) })
+	return states[0], states[1], nil
 }

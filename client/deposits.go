@@ -120,7 +120,7 @@ func (r *depositReader) readHistories(ctx context.Context) ([]api.HistoryEntry, 
 		return nil, 0, cmp.Or(err, ErrUnsupported) // The blocks before the activation have no counts.
 	}
 	// With leaked keys, a false count or entry in their epoch could hide a later deposit. The caller then filters blocks.
-	minStateHeight := r.findOldestTrusted().FindByHeight(r.next.Height).FirstHeight
+	minStateHeight := r.findMinStateHeight(r.next.Height)
 	histories := make([][]api.HistoryEntry, len(r.addresses))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxOpenProofGroupCount)

@@ -124,6 +124,11 @@ func (c *Client) findOldestTrusted() *chain.Network {
 	return c.epochs.history.FindOldestTrusted(types.NewTimestamp(time.Now()))
 }
 
+// findMinStateHeight returns the height below which keys that retired before height, and may have leaked, can forge a state or an entry.
+func (c *Client) findMinStateHeight(height Height) Height {
+	return c.findOldestTrusted().FindByHeight(height).FirstHeight
+}
+
 // waitForNextEpoch returns the epoch of the block after commit. A node can prove an epoch's last block before it has the transition.
 func (c *Client) waitForNextEpoch(ctx context.Context, commit *Commit) (*chain.Network, error) {
 	for retryDelay := time.Duration(0); ; retryDelay = pageRetryDelay {

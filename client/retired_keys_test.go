@@ -172,3 +172,34 @@ func TestExpiredClientFollowsEveryPageOfTransitions(t *testing.T) {
 		}
 	})
 }
+
+// distantArchiveBackend responds after the hostile archive.
+type distantArchiveBackend struct{ *rpctest.Chain }
+
+func (b distantArchiveBackend) ProveEnclosingStates(ctx context.Context, address Address, height Height) (earlier, later api.AccountProof, _ error) {
+	time.Sleep(defaultStragglerTimeout / 2)
+	return b.Chain.ProveEnclosingStates(ctx, address, height)
+}
+
+func TestOneHonestArchiveDisprovesTheEarlierStateOfRetiredKeys(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		backend := newBranchBackend(t, func(retired *rpctest.Chain) { retired.Order(retired.SignTransfer(0, 0, 5)) })
+		time.Sleep(afterTrustPeriod)
+		backend.AdvanceTime(0)
+		backend.KeepState()
+		time.Sleep(time.Second)
+		since := time.Now()
+		honestClient, _ := startClient(t, backend.Chain, Config{}, nil)
+		deposit, err := honestClient.NewWallet(rpctest.DeriveKey("account", 0).ToEd25519()).Send(t.Context(), getTestAddress(1), 7, SubmitOptions{})
+		expectNoError(t, err)
+		client, _ := startClient(t, backend.Chain, Config{}, backend, distantArchiveBackend{backend.Chain})
+		entries, err := collectHistory(t.Context(), client, HistoryRange{Address: getTestAddress(1), From: deposit.Height})
+		if err != nil || len(entries) != 1 || backend.forgedCount.Load() == 0 {
+			t.Errorf("the history is %+v with error %v after %d forged responses, expected the deposit", entries, err, backend.forgedCount.Load())
+		}
+		statement, err := client.ProveStatement(t.Context(), getTestAddress(1), since, time.Time{})
+		if expectNoError(t, err); len(statement.Entries) != 1 {
+			t.Errorf("the statement is %+v, expected the deposit", statement)
+		}
+	})
+}

@@ -32,7 +32,9 @@ An independent check asked which values reach a caller *without* being fields of
 
 `typescript/test/retired-keys.test.ts` builds its own forgeries. Four of its seven tests failed before these fixes.
 
-**What remains.** Histories and statements still count from a state that the archive chooses, and a forged old entry can fill a count as well as a forged state can. No option was cheap:
+Histories, statements and past balances have no such fallback. They prefer an earlier state from after the retirement, so one honest archive suffices (`TestOneHonestArchiveDisprovesTheEarlierStateOfRetiredKeys`).
+
+**What remains.** Without such an archive, or for a range that starts in the retired epoch or up to a day after it, they count from an old state, and a forged old entry can fill a count as well as a forged state can. No option was cheap:
 
 - Linking the earlier commit to the new epoch by hashes takes up to a day of headers, since archives keep one state a day. That exceeds the 400,000 commits of a proof file.
 - Filtering blocks takes about 90 minutes per day, and one hostile archive could force it.
