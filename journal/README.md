@@ -59,6 +59,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [What the testbed records, and what the checker can conclude](decisions/history-checker.md)
 - [Incomplete frames blocked the connections of honest validators](decisions/incomplete-frames.md)
 - [An independent check of the promises](decisions/independent-check.md)
+- [A check of the installation, the upgrade and the manual](decisions/release-check.md)
 - [The initial design and the measurements behind it](decisions/initial-design.md)
 - [An observer of lagging validators was ready](decisions/lagging-peers.md)
 - [The tail of the latency](decisions/latency-tail.md)

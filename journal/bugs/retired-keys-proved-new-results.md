@@ -20,7 +20,7 @@ All follow from the rules of validity, so no honest proof changes. Retired keys 
 
 ## A second attempt
 
-An independent check asked which values reach a caller *without* being fields of the commit, and which commits a result needs besides its own. It found five more ways, against a client that knew the transition.
+An independent check asked which values reach a caller *without* being fields of the commit, and which commits a result needs besides its own. It found these further ways, against a client that knew the transition.
 
 | forgery | clients | fix | test in Go |
 | --- | --- | --- | --- |
