@@ -12,7 +12,7 @@ import (
 // a payload above basePayloadLimit only up to payloadGrowthFactor times the median of the recent ones,
 // which a minority of the leaders does not move (journal/decisions/worst-attack.md).
 const (
-	basePayloadLimit    = 160 << 10
+	basePayloadLimit    = 96 << 10
 	payloadGrowthFactor = 3
 	// usualBundleBytesPerValidator is several times the share of one validator in the bundle of a timely round.
 	usualBundleBytesPerValidator, minUsualBundleBytes = 512, 64 << 10
