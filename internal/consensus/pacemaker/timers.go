@@ -107,7 +107,12 @@ func (p *Pacemaker) getShareTime(progress *Progress) time.Duration {
 		p.start.Round <= 1 || p.isQuorum(progress.Units.Arrived) {
 		return NoDeadline
 	}
-	return p.collectingAt + p.GetTimeout()*sharePercent/100
+	shareAt := p.collectingAt + p.GetTimeout()*sharePercent/100
+	if p.oneThirdAt == NoDeadline || p.start.OwnRank != 0 {
+		return shareAt
+	}
+	// The second half of a quorum usually follows the first closely. For a backup leader, it may only not have hedged yet.
+	return min(shareAt, max(p.collectingAt, p.oneThirdAt)+p.GetTimeout()*staggerPercent/100+p.start.RoundTrip)
 }
 
 // getCloseTime returns the time at which all leaders have had their turns, or an earlier one if
