@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bulrush-network/bulrush/internal/consensus"
 )
 
 // These settings matter only on a core that several nodes share.
@@ -19,7 +21,9 @@ const (
 	reservedProcessorShare                = 0.25
 	// leaderNiceOffset gives a leader, for which the whole network waits, about 70 times their weight (journal/decisions/round-latency.md).
 	leaderNiceOffset = -19
-	minNice, maxNice = -20, 19
+	// upcomingNiceOffset gives an upcoming leader 9 times their weight, and an eighth of the leader's.
+	upcomingNiceOffset = -10
+	minNice, maxNice   = -20, 19
 	// timeSlice lets a validator finish its work for a round before a neighbour evicts its caches. Linux 6.12 and later honor it.
 	timeSlice = 20 * time.Millisecond
 	// priorityRetryDelay applies if the threads cannot be listed, as when the process is out of file descriptors.
@@ -32,9 +36,10 @@ type priorityController struct {
 	isEnabled    bool
 	originalNice int
 
-	mutex                 sync.Mutex
-	isStarting, isLeading bool
-	startUpNiceOffset     int
+	mutex             sync.Mutex
+	isStarting        bool
+	urgency           consensus.Urgency
+	startUpNiceOffset int
 }
 
 // newPriorityController sets the time slice, and lowers the priority until NoteCaughtUp is called, so that
@@ -50,7 +55,7 @@ func newPriorityController() *priorityController {
 	original, err := getNice(0)
 	controller := &priorityController{isEnabled: listErr == nil && err == nil && canRestoreNice(original), originalNice: original}
 	controller.startUpNiceOffset = maxStartUpNiceOffset
-	controller.updateRole(&controller.isStarting, true)
+	updateRole(controller, &controller.isStarting, true)
 	go controller.reserveProcessorShare()
 	return controller
 }
@@ -85,16 +90,18 @@ func getCPUTime() time.Duration {
 }
 
 // NoteCaughtUp implements node.RoleListener.
-func (p *priorityController) NoteCaughtUp() { p.updateRole(&p.isStarting, false) }
+func (p *priorityController) NoteCaughtUp() { updateRole(p, &p.isStarting, false) }
 
-// NoteLeading implements node.RoleListener.
-func (p *priorityController) NoteLeading(isLeading bool) { p.updateRole(&p.isLeading, isLeading) }
+// NoteUrgency implements node.RoleListener.
+func (p *priorityController) NoteUrgency(urgency consensus.Urgency) {
+	updateRole(p, &p.urgency, urgency)
+}
 
-func (p *priorityController) updateRole(flag *bool, value bool) {
+func updateRole[Value comparable](p *priorityController, field *Value, value Value) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isEnabled && *flag != value {
-		*flag = value
+	if p.isEnabled && *field != value {
+		*field = value
 		p.applyNice()
 	}
 }
@@ -102,10 +109,13 @@ func (p *priorityController) updateRole(flag *bool, value bool) {
 // applyNice requires the mutex. Without the right to go below originalNice, a leader keeps its value.
 func (p *priorityController) applyNice() {
 	nice := p.originalNice
-	if p.isStarting {
+	switch {
+	case p.isStarting:
 		nice = min(nice+p.startUpNiceOffset, maxNice)
-	} else if p.isLeading {
+	case p.urgency == consensus.UrgencyLeading:
 		nice = max(nice+leaderNiceOffset, minNice)
+	case p.urgency == consensus.UrgencyUpcoming:
+		nice = max(nice+upcomingNiceOffset, minNice)
 	}
 	if setProcessNice(nice) != nil {
 		time.AfterFunc(priorityRetryDelay, func() {

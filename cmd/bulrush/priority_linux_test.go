@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -66,9 +67,13 @@ func TestLeaderRunsAtAHigherPriorityDuringItsTurn(t *testing.T) {
 	}
 	controller := newPriorityController()
 	controller.NoteCaughtUp()
-	controller.NoteLeading(true)
-	isRaised := hasNice(t, raised)
-	if controller.NoteLeading(false); !isRaised || !hasNice(t, original) {
-		t.Fatalf("all threads were raised: %t; all were restored: %t", isRaised, hasNice(t, original))
+	for _, step := range []struct {
+		urgency consensus.Urgency
+		offset  int
+	}{{consensus.UrgencyUpcoming, upcomingNiceOffset}, {consensus.UrgencyLeading, leaderNiceOffset}, {consensus.UrgencyNone, 0}} {
+		controller.NoteUrgency(step.urgency)
+		if expected := max(original+step.offset, minNice); !hasNice(t, expected) {
+			t.Errorf("a thread lacks the nice value %d at urgency %d", expected, step.urgency)
+		}
 	}
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 )
 
+// minUnsteadyMissCount is the number of an era's last bundles that a leader must miss to lose its rank in the first rounds of the next.
+const minUnsteadyMissCount = 2
+
 // Handover passes the round state of a finished era to the next, so that the first round of that era runs like any other:
 //  1. A validator that names the last block as finalized forwards its entries to the next era's first leader.
 //  2. The collector of the checkpoint sends it to that leader first.
@@ -18,6 +21,8 @@ import (
 type Handover struct {
 	// leaders are those of round 1, in the order in which the validator awaits them.
 	leaders []chain.ValidatorIndex
+	// leadsSoon is set if this node is among the first two leaders of round 1 or 2.
+	leadsSoon bool
 	// missCounts has, by validator, the number of the era's last bundleCount bundles in which it was not on time.
 	missCounts  []int
 	bundleCount int
@@ -55,7 +60,8 @@ func (c *Core) prepareHandover(last *dag.Block) {
 		}
 	}
 	start := network.GetEraStart(&chain.Checkpoint{Block: last.Header, Certificate: &chain.Certificate{Commit: c.commits[last]}})
-	handover.leaders = slices.DeleteFunc(slices.Clone(schedule.New(network, start).GetLeaders(1)), func(leader chain.ValidatorIndex) bool {
+	nextSchedule := schedule.New(network, start)
+	handover.leaders = slices.DeleteFunc(slices.Clone(nextSchedule.GetLeaders(1)), func(leader chain.ValidatorIndex) bool {
 		return isNewKey(leader) || c.graph.IsFaulty(leader)
 	})
 	countPenalty := func(leader chain.ValidatorIndex) int {
@@ -67,6 +73,8 @@ func (c *Core) prepareHandover(last *dag.Block) {
 	slices.SortStableFunc(handover.leaders, func(first, second chain.ValidatorIndex) int {
 		return countPenalty(first) - countPenalty(second)
 	})
+	secondLeaders := slices.DeleteFunc(slices.Clone(nextSchedule.GetLeaders(2)), func(leader chain.ValidatorIndex) bool { return !handover.wasTimely(leader) })
+	handover.leadsSoon = slices.Contains(listCandidates(handover.leaders), c.config.Self) || slices.Contains(listCandidates(secondLeaders), c.config.Self)
 	c.nextEra = handover
 }
 

@@ -96,3 +96,27 @@ func (c *Core) GetRecentUnits(roundCount int) []UnitView {
 func (c *Core) IsLeading() bool {
 	return c.isCollecting() || c.leadsNextRound || c.LeadsNextEra()
 }
+
+// Urgency says how soon the other validators depend on this node.
+type Urgency uint8
+
+const (
+	// UrgencyNone is that of a follower.
+	UrgencyNone Urgency = iota
+	// UrgencyUpcoming may lead within two rounds. With one processor, the step that enters
+	// a round includes its sync, so a priority that began with UrgencyLeading would come a step too late.
+	UrgencyUpcoming
+	// UrgencyLeading applies while IsLeading holds.
+	UrgencyLeading
+)
+
+// GetUrgency returns the node's urgency.
+func (c *Core) GetUrgency() Urgency {
+	switch {
+	case c.IsLeading():
+		return UrgencyLeading
+	case c.leadsSoon || (c.nextEra != nil && c.nextEra.leadsSoon):
+		return UrgencyUpcoming
+	}
+	return UrgencyNone
+}

@@ -17,20 +17,17 @@ const (
 	// maxLateSkipCount limits the leaders of a round that are skipped for lateness. Without it, such a
 	// succession could omit every honest candidate, and so lead for the rest of the era.
 	maxLateSkipCount = 3
-	// minUnsteadyMissCount is the number of those bundles that a first leader must miss to yield to the second.
-	// Its machine is then probably overloaded (journal/decisions/latency-tail.md).
-	minUnsteadyMissCount = 2
 	// absentRounds is the age of a validator's latest unit from which it is skipped beyond that limit.
 	absentRounds = 32
-	// rankingLag is the age of the latest bundle that the order of a round's leaders depends on.
-	// Validators that confirm different proposals then still send them to the same leader.
+	// rankingLag is the age of the latest of those bundles. Validators that confirm
+	// different proposals therefore disagree at most on whether the first leader is stalled.
 	rankingLag = 2
 	// retainedProposalRounds is the age up to which proposals are needed for that order.
 	retainedProposalRounds = rankingLag + timelyRounds
 )
 
 // rankLeaders returns the schedule's leaders of round, with those that are not expected to lead
-// moved to the end. Validators that follow one base, or two that differ only in its round, get one order.
+// moved to the end. Validators that follow one base get one order.
 func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
 	if round == 1 && c.config.Handover != nil {
 		return c.config.Handover.leaders
@@ -44,9 +41,6 @@ func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
 		case c.graph.IsFaulty(leader):
 		case c.scoreboard.IsDemoted(leader, round):
 			skipped = append(skipped, leader)
-		// Only one leader yields, so hostile leaders that omit units at most double their share of the turns.
-		case len(preferred) == 1 && lateCount == 0 && c.isSteadier(leader, preferred[0], bundles):
-			preferred = slices.Insert(preferred, 0, leader)
 		case c.isTimely(leader, bundles):
 			preferred = append(preferred, leader)
 		case c.isAbsent(leader, bundles) || isAwaitingLease(leader, bundles):
@@ -58,22 +52,29 @@ func (c *Core) rankLeaders(round chain.Round) []chain.ValidatorIndex {
 			lateCount++
 		}
 	}
+	// Only one leader is skipped for the last bundle, so a hostile proposer that omits units chooses among two successors at most.
+	if len(preferred) >= 2 && lateCount < maxLateSkipCount && c.seemsStalled(preferred[0], round) && !c.seemsStalled(preferred[1], round) {
+		return slices.Concat(preferred[1:], preferred[:1], skipped)
+	}
 	return append(preferred, skipped...)
 }
 
-// isSteadier reports whether first has missed at least minUnsteadyMissCount of bundles, and second fewer than first.
-// While the era has too few bundles, the last ones of the previous era count too.
-func (c *Core) isSteadier(second, first chain.ValidatorIndex, bundles []*dag.Unit) bool {
-	isEraStart := !slices.ContainsFunc(bundles, func(top *dag.Unit) bool { return top.Body.Round >= timelyRounds })
-	countMisses := func(validator chain.ValidatorIndex) int {
-		count := c.countMissedBundles(validator, bundles)
-		if isEraStart && c.config.Handover.wasUnsteady(validator) {
-			count += minUnsteadyMissCount
-		}
-		return count
+// seemsStalled reports whether leader is not on time in the bundle of the round before round. Stalls of a machine last
+// longer than a round, so it would probably be late again (journal/decisions/stalled-leaders.md).
+func (c *Core) seemsStalled(leader chain.ValidatorIndex, round chain.Round) bool {
+	switch {
+	case round == 2 && c.skipsRoundZero():
+		// The proposal of round 1 has no bundle.
+		return c.config.Handover.wasUnsteady(leader)
+	case c.base == nil || c.base.Body.GetSlot() != chain.NewSlot(round-1, chain.PhaseProposal) || c.isOpeningProposal(c.base):
+		return false
 	}
-	missCount := countMisses(first)
-	return missCount >= minUnsteadyMissCount && countMisses(second) < missCount
+	return leader != c.base.Creator && !c.isOnTime(leader, c.base)
+}
+
+// listCandidates returns those of a later round's leaders of which one becomes the first, once the bundle before it is known.
+func listCandidates(leaders []chain.ValidatorIndex) []chain.ValidatorIndex {
+	return leaders[:min(len(leaders), 2)]
 }
 
 // countMissedBundles returns the number of bundles in which validator is not on time.

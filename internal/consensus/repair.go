@@ -22,7 +22,7 @@ type repairState struct {
 // recordEarlyUnit takes an unsolicited unit that the node does not try to accept yet.
 func (c *Core) recordEarlyUnit(header *chain.Header) {
 	_, isCounted := c.earlyUnitCounts[header.Creator]
-	if isCounted || !c.leadsNextRound || header.Body.Round != c.round || c.round == 0 {
+	if isCounted || !c.mayLeadNextRound || header.Body.Round != c.round || c.round == 0 {
 		return
 	}
 	if c.earlyUnitCounts == nil {

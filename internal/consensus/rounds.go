@@ -28,8 +28,9 @@ type roundState struct {
 	// round is the pacemaker's round, and leaders are its leaders in the order in which this node awaits them.
 	round   chain.Round
 	leaders []chain.ValidatorIndex
-	// leadsNextRound is set if this node expects to be the first leader of the next round.
-	leadsNextRound bool
+	// leadsNextRound is set if this node expects to be the first leader of the next round, and mayLeadNextRound if it
+	// is a candidate for that. leadsSoon is set for a candidate of this round or of the next two.
+	leadsNextRound, mayLeadNextRound, leadsSoon bool
 	// nextEra is nil until the era's last block is final.
 	nextEra *Handover
 	// hasForwarded is set once entries were sent in this round.
@@ -145,7 +146,10 @@ func (c *Core) enterRound(round chain.Round) {
 	}
 	c.round, c.leaders = round, c.rankLeaders(round)
 	c.hasForwarded, c.hasHedged, c.expectations, c.repairState = false, false, c.expectations[:0], repairState{}
-	c.leadsNextRound = slices.Index(c.rankLeaders(round+1), c.config.Self) == 0
+	nextRank := slices.Index(listCandidates(c.rankLeaders(round+1)), c.config.Self)
+	c.leadsNextRound, c.mayLeadNextRound = nextRank == 0, nextRank >= 0
+	c.leadsSoon = c.mayLeadNextRound || slices.Contains(listCandidates(c.leaders), c.config.Self) ||
+		slices.Index(c.rankLeaders(round+2), c.config.Self) == 0
 	ownRank := slices.Index(c.leaders, c.config.Self)
 	if ownRank < 0 {
 		ownRank = len(c.leaders)
@@ -186,7 +190,7 @@ func (c *Core) advanceRound() bool {
 		return false
 	}
 	if c.pacemaker.IsIdle() && !c.hasForwarded && c.config.Host.HasPending() {
-		c.forwardEntries(c.listNewCollectors())
+		c.forwardToCollectors()
 	}
 	progress := c.measureProgress()
 	// A step that waits for tasks ends the call, because a later step would replace those tasks.

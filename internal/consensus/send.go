@@ -11,7 +11,7 @@ import (
 const (
 	// maxGossipedEvidence limits the recorded evidence in a message with own units.
 	maxGossipedEvidence = 3
-	// maxForwardCount limits the leaders that get the same entries at once.
+	// maxForwardCount limits the new collectors of an attempt that get the entries.
 	maxForwardCount = 2
 	// maxLateRounds exceeds the round trip, in rounds, of any validator whose units are to reach a leader in time.
 	maxLateRounds = 32
@@ -61,37 +61,38 @@ func (c *Core) sendOwnUnits(peers ...chain.ValidatorIndex) {
 	}
 }
 
-// findLaterLeader returns, for a validator whose units missed the last bundles, the leader that
-// many rounds ahead. Without it, the units and entries of one that is always late would be in no block.
-func (c *Core) findLaterLeader() (leader chain.ValidatorIndex, found bool) {
-	units := c.listUnsharedUnits()
-	if len(units) == 0 || units[0].Body.Round+1 >= c.round || isBelow(units[0], c.base) {
-		return 0, false
+// appendLeader appends the first leader of round to leaders, unless they have it.
+func (c *Core) appendLeader(leaders []chain.ValidatorIndex, round chain.Round) []chain.ValidatorIndex {
+	if leader, found := c.FindFirstLeader(round); found && !slices.Contains(leaders, leader) {
+		return append(leaders, leader)
 	}
-	return c.FindFirstLeader(c.round + (c.round-1-units[0].Body.Round)%maxLateRounds)
+	return leaders
 }
 
-// sendToFirstLeader sends the entries and own units to the round's first leader, and to a later leader if they are
-// late.
+// sendToFirstLeader sends the entries and own units to the round's first leader. A validator whose units missed
+// the last bundles also sends them to the leader that many rounds ahead, or they might be in no block. After any
+// recent miss it may be late in this round too, so the next round's leader gets its entries in advance.
 func (c *Core) sendToFirstLeader() {
 	recipients := slices.Clone(c.listCollectors())
-	later, found := c.findLaterLeader()
-	if found && !slices.Contains(recipients, later) {
-		recipients = append(recipients, later)
-	}
-	// The first leader of an era got the entries in the last round of the era before.
-	if c.round != 1 || !c.skipsRoundZero() {
-		c.forwardEntries(recipients)
+	if lateRounds := c.CountLateRounds(); lateRounds != 0 {
+		recipients = c.appendLeader(recipients, c.round+lateRounds)
 	}
 	// A proposer has just broadcast its unit.
 	if c.graph.GetLatest(c.config.Self) != c.base {
 		c.sendOwnUnits(recipients...)
 	}
+	if c.canSign() && c.countMissedBundles(c.config.Self, c.listRecentBundles(c.round)) != 0 {
+		recipients = c.appendLeader(recipients, c.round+1)
+	}
+	// The first leader of an era got the entries in the last round of the era before.
+	if c.round != 1 || !c.skipsRoundZero() {
+		c.forwardEntries(recipients)
+	}
 }
 
 // sendToCollectors serves the collectors of a new attempt. From the second timeout on, it assumes lost messages too.
 func (c *Core) sendToCollectors() {
-	c.forwardEntries(c.listNewCollectors())
+	c.forwardToCollectors()
 	if c.pacemaker.GetAttempt() == 1 {
 		c.sendOwnUnits(c.listNewCollectors()...)
 	} else {
@@ -99,7 +100,13 @@ func (c *Core) sendToCollectors() {
 	}
 }
 
-// forwardEntries sends the entries that no block has yet to the first few of leaders. No block of this era
+// forwardToCollectors forwards the entries to the first few collectors that the current attempt has added.
+func (c *Core) forwardToCollectors() {
+	collectors := c.listNewCollectors()
+	c.forwardEntries(collectors[:min(len(collectors), maxForwardCount)])
+}
+
+// forwardEntries sends the entries that no block has yet to leaders. No block of this era
 // follows its last, so the entries then wait for the first leader of the next.
 func (c *Core) forwardEntries(leaders []chain.ValidatorIndex) {
 	if next, found := c.FindNextEraLeader(); found {
@@ -107,8 +114,7 @@ func (c *Core) forwardEntries(leaders []chain.ValidatorIndex) {
 	} else if c.head != nil && c.head.IsLastOfEra() {
 		return
 	}
-	leaders = slices.Clone(leaders[:min(len(leaders), maxForwardCount)])
-	leaders = slices.DeleteFunc(leaders, func(leader chain.ValidatorIndex) bool { return leader == c.config.Self })
+	leaders = slices.DeleteFunc(slices.Clone(leaders), func(leader chain.ValidatorIndex) bool { return leader == c.config.Self })
 	if len(leaders) != 0 && c.isSynchronized {
 		c.output.Forwards = append(c.output.Forwards, Forward{Round: c.round, Leaders: leaders, Head: c.head, DueAt: c.now})
 	}

@@ -175,5 +175,5 @@ func (c *Core) recordWitnessStep(witness *dag.Unit) {
 	c.pacemaker.RecordWitnessStep(c.now, slices.Index(c.leaders, witness.Creator))
 	c.setBase(witness)
 	c.expectations = c.expectations[:0]
-	c.forwardEntries(c.listNewCollectors())
+	c.forwardToCollectors()
 }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/rpc/statuspage"
@@ -30,7 +31,7 @@ const (
 func (n *node) runLoop(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for wasLeading := false; ; {
+	for lastUrgency := consensus.UrgencyNone; ; {
 		hasBacklog, err := n.deliverBatch()
 		if err != nil {
 			return fmt.Errorf("handle a message: %w", err)
@@ -46,12 +47,12 @@ func (n *node) runLoop(ctx context.Context) error {
 			// This wakes the catch-up server, which reads those payloads.
 			sendSignal(n.events.certificateSignal)
 		}
-		if isLeading := n.replica.IsLeading(); isLeading != wasLeading {
+		if urgency := n.replica.GetUrgency(); urgency != lastUrgency {
 			if n.roleListener != nil {
-				n.roleListener.NoteLeading(isLeading)
+				n.roleListener.NoteUrgency(urgency)
 			}
-			wasLeading = isLeading
-			if isLeading {
+			lastUrgency = urgency
+			if urgency == consensus.UrgencyLeading {
 				n.mesh.ExpectMessages()
 			}
 		}

@@ -57,8 +57,8 @@ type Options struct {
 type RoleListener interface {
 	// NoteCaughtUp reports that the node has entered a state other than catching_up.
 	NoteCaughtUp()
-	// NoteLeading reports that the other validators have begun or ceased to depend on this node's next proposal.
-	NoteLeading(isLeading bool)
+	// NoteUrgency reports a change in how soon the other validators depend on this node's next proposal.
+	NoteUrgency(urgency consensus.Urgency)
 }
 
 // Hook replaces a component by a wrapper around it. A nil Hook changes nothing.

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -16,8 +17,8 @@ import (
 // caughtUpListener is a RoleListener that calls itself once the node has caught up.
 type caughtUpListener func()
 
-func (l caughtUpListener) NoteCaughtUp()  { l() }
-func (caughtUpListener) NoteLeading(bool) {}
+func (l caughtUpListener) NoteCaughtUp()               { l() }
+func (caughtUpListener) NoteUrgency(consensus.Urgency) {}
 
 func TestClientsAreRefusedWhileTheStoresOpen(t *testing.T) {
 	subject := createNodes(t, 1)[0]

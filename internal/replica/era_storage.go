@@ -11,9 +11,10 @@ import (
 
 const (
 	// Steps 3 and 4 each fall in one of staggeredRounds rounds from firstStaggeredRound on, by the validator's index.
-	firstStaggeredRound, staggeredRounds = 2, 6
+	// The earlier rounds prove the entries that have waited for the era.
+	firstStaggeredRound, staggeredRounds = 4, 12
 	// maxStorageDelay limits the wait for those rounds.
-	maxStorageDelay = 500 * time.Millisecond
+	maxStorageDelay = time.Second
 	// From urgentCompactionBytes on, step 4 does not wait for its round.
 	urgentCompactionBytes = 1 << 20
 )
@@ -52,7 +53,7 @@ func (r *Replica) advanceEraStorage() {
 // isStorageStepDue reports whether this validator's round, shifted by offset, has begun, and no other validator waits for it.
 func (r *Replica) isStorageStepDue(offset chain.Round) bool {
 	isInRound := r.core.GetRound() >= firstStaggeredRound+(chain.Round(r.self)+offset)%staggeredRounds
-	return (isInRound && !r.core.IsLeading()) || r.hasReached(r.eraChange.storage.finishBy)
+	return (isInRound && r.core.GetUrgency() == consensus.UrgencyNone) || r.hasReached(r.eraChange.storage.finishBy)
 }
 
 // startEraLog is step 2. previous is the core that has completed the checkpoint, or nil.

@@ -30,14 +30,14 @@ type topUpState struct {
 	hasRoundTrip bool
 }
 
-// scheduleTopUps follows each forward. A late validator, which forwards to two leaders, sends no top-up.
+// scheduleTopUps follows each forward. A validator that has missed the last bundle sends no top-up.
 func (r *Replica) scheduleTopUps(forward consensus.Forward) {
 	r.topUps = topUpState{era: r.era, round: forward.Round, leader: forward.Leaders[0], startedAt: forward.DueAt, sentAt: r.now}
 	leader, found := r.core.FindNextEraLeader()
 	if !found {
 		leader, _ = r.core.FindLeader()
 	}
-	if len(forward.Leaders) == 1 && leader == forward.Leaders[0] {
+	if leader == forward.Leaders[0] && r.core.CountLateRounds() == 0 {
 		r.topUps.remainingPercents = topUpPercents[:]
 	}
 }

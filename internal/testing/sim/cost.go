@@ -1,13 +1,23 @@
 package sim
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+)
+
+const (
+	meanStall = 30 * time.Millisecond
+	// With stolenShareExponent, a sixth of the cores lose over half of Costs.MaxStolenPercent.
+	stolenShareExponent = 4
+	minStolenShare      = 0.005
 )
 
 // Costs is the CPU time that honest nodes spend. The zero value makes computation free.
@@ -17,6 +27,8 @@ type Costs struct {
 	NodesPerCore int
 	// MaxSlowdownPercent is the additional CPU time on the slowest core. Each core draws its own.
 	MaxSlowdownPercent int
+	// MaxStolenPercent is the share of the time for which the host stalls the worst core. Most cores lose far less.
+	MaxStolenPercent int
 	// Step is charged for each call of Advance, and Sync for each one that signs.
 	Step, Sync time.Duration
 	// SentPacket and ReceivedPacket are charged for the messages that one step sends to one peer.
@@ -45,7 +57,7 @@ func GetTestbedCosts() Costs {
 }
 
 // processor is one core. It runs the steps of its nodes one at a time and to completion, in order
-// of arrival, except that a leading node runs first, as its raised priority lets it.
+// of arrival, except that a more urgent node runs first, as its raised priority lets it.
 type processor struct {
 	// costPercent scales all costs.
 	costPercent time.Duration
@@ -67,7 +79,19 @@ func (r *run) assignProcessors() {
 		for _, subject := range sharing {
 			subject.processor = core
 		}
+		if costs.MaxStolenPercent != 0 {
+			stolenShare := math.Pow(r.random.Float64(), stolenShareExponent) * float64(costs.MaxStolenPercent) / 100
+			r.scheduleStall(core, time.Duration(float64(meanStall)/max(stolenShare, minStolenShare)))
+		}
 	}
+}
+
+// scheduleStall stalls core for exponentially distributed times, on average once per meanInterval.
+func (r *run) scheduleStall(core *processor, meanInterval time.Duration) {
+	r.scheduleAction(r.now+time.Duration(r.random.ExpFloat64()*float64(meanInterval)), func() {
+		core.freeAt = max(core.freeAt, r.now) + time.Duration(r.random.ExpFloat64()*float64(meanStall))
+		r.scheduleStall(core, meanInterval)
+	})
 }
 
 // chargeCPU occupies the node's core for cost.
@@ -105,16 +129,20 @@ func (n *node) requestStep() {
 // scheduleDispatch runs the next step of the run queue when the core is free.
 func (r *run) scheduleDispatch(core *processor) {
 	r.scheduleAction(core.freeAt, func() {
-		index := max(0, slices.IndexFunc(core.runQueue, func(n *node) bool {
-			return n.isRunning() && n.replica.IsLeading()
-		}))
-		next := core.runQueue[index]
-		core.runQueue = slices.Delete(core.runQueue, index, index+1)
+		next := slices.MaxFunc(core.runQueue, func(first, second *node) int { return cmp.Compare(first.getUrgency(), second.getUrgency()) })
+		core.runQueue = slices.DeleteFunc(core.runQueue, func(queued *node) bool { return queued == next })
 		next.runStep()
 		if len(core.runQueue) != 0 {
 			r.scheduleDispatch(core)
 		}
 	})
+}
+
+func (n *node) getUrgency() consensus.Urgency {
+	if !n.isRunning() {
+		return consensus.UrgencyNone
+	}
+	return n.replica.GetUrgency()
 }
 
 func scaleByKiB(costPerKiB time.Duration, byteCount int) time.Duration {

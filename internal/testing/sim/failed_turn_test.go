@@ -99,27 +99,37 @@ func TestEarlyEraEndWaitsForTheVerdictOnAMissedTurn(t *testing.T) {
 	}
 }
 
-func TestLeaderThatMissedTwoBundlesYieldsToItsBackup(t *testing.T) {
+func TestOnlyTheFirstLeaderIsSkippedForTheLastBundle(t *testing.T) {
 	t.Parallel()
-	for missCount, expectedRank := range map[chain.Round]int{1: 0, 2: 1} {
+	for _, test := range []struct {
+		// The first missingCount leaders are missing from the bundle that is bundleAge rounds old.
+		missingCount, expectedRank int
+		bundleAge                  chain.Round
+	}{{1, 0, 2}, {1, 1, 1}, {2, 0, 1}} {
 		scenario, getLeaders := newFailedTurnScenario(1)
-		rank := -1
+		rank, droppedCount := -1, 0
 		scenario.script = func(r *run) {
 			leaders := getLeaders(r, failedRound)
 			r.dropsMessage = func(sender, _ *node, message []byte) bool {
 				if sender.replica.GetCore() == nil || sender.getDAG().Start.Era != 1 {
 					return false
 				}
+				senderRank := slices.Index(leaders, chain.ValidatorIndex(sender.id))
 				if rank < 0 && r.getProposalRound(message) == failedRound {
-					rank = slices.Index(leaders, chain.ValidatorIndex(sender.id))
+					rank = senderRank
 				}
-				round := sender.replica.GetCore().GetRound()
-				return sender == r.nodes[leaders[0]] && message[0] == wire.KindUnits && round <= failedRound-3 && round > failedRound-3-missCount
+				if senderRank < 0 || senderRank >= test.missingCount || message[0] != wire.KindUnits ||
+					sender.replica.GetCore().GetRound() != failedRound-test.bundleAge {
+					return false
+				}
+				droppedCount++
+				return true
 			}
 		}
-		if result := measureChecked(t, scenario, time.Second); rank != expectedRank || result.LeaderTimeoutCount != 0 {
-			t.Errorf("after %d missed bundles rank %d led with %d timeouts, expected rank %d and none",
-				missCount, rank, result.LeaderTimeoutCount, expectedRank)
+		result := measureChecked(t, scenario, time.Second)
+		if rank != test.expectedRank || droppedCount != test.missingCount || result.LeaderTimeoutCount != 0 {
+			t.Errorf("%+v: rank %d led after %d dropped messages and with %d timeouts, expected no timeout",
+				test, rank, droppedCount, result.LeaderTimeoutCount)
 		}
 	}
 }

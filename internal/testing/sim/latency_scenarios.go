@@ -13,7 +13,8 @@ import (
 // referenceValidatorCount is the network size for which the group sizes below are stated.
 const referenceValidatorCount = 300
 
-// latencyScenarios models the testbed's scenarios of the same names.
+// latencyScenarios models the testbed's scenarios of the same names. uneven is fork-bomb on
+// cores that differ twofold and stall, which gives it the tail of real machines.
 var latencyScenarios = map[string]func(*scenarioBuilder){
 	"steady":       func(*scenarioBuilder) {},
 	"fork-bomb":    (*scenarioBuilder).addHostileMix,
@@ -34,6 +35,10 @@ var latencyScenarios = map[string]func(*scenarioBuilder){
 	},
 	"dense": func(b *scenarioBuilder) {
 		b.Costs.NodesPerCore *= 2
+		b.addHostileMix()
+	},
+	"uneven": func(b *scenarioBuilder) {
+		b.Costs.MaxSlowdownPercent, b.Costs.MaxStolenPercent, b.SendsTopUps = 100, 30, true
 		b.addHostileMix()
 	},
 	"national": func(b *scenarioBuilder) {

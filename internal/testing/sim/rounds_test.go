@@ -121,13 +121,13 @@ func TestValidatorMissesAWindowOfBundles(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []FaultKind{FaultDropInbound, FaultDropOutbound} {
 		scenario := newLongEraScenario(7)
-		var missedRounds chain.Round
+		var missedRounds int
 		var status replica.Status
 		scenario.script = func(r *run) {
 			r.runAt(500*time.Millisecond, func() {
-				firstRound := r.frontier.round
+				firstRoundCount := r.roundCount
 				r.addFault(Fault{Kind: kind, Nodes: []int{3}, Duration: 2 * time.Second})
-				r.runAt(r.now+2*time.Second, func() { missedRounds = r.frontier.round - firstRound })
+				r.runAt(r.now+2*time.Second, func() { missedRounds = r.roundCount - firstRoundCount })
 			})
 			r.runWhen(func() bool { return r.frontier.round == 39 }, func() {
 				if r.nodes[0].replica.GetCore().GetValidatorView(3).IsActive {
