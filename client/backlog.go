@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -13,10 +12,10 @@ import (
 const (
 	// The limits of nodeWindow.size. maxWindow is below the number of open transfers that a node allows a stream.
 	minWindow, maxWindow = 32, 28000
-	// initialWindow is the first value of nodeWindow.idleSize.
+	// initialWindow also applies outside an overload, unless the node has had a recent timeout. In one, a node without results may be full or silent.
 	initialWindow = 4096
-	// windowGrowth is added per final result while half of the window is in use, and windowDecrease subtracted per timeout.
-	windowGrowth, windowDecrease = 2, 8
+	// maxWindowGrowth is the factor by which a window grows per latency.
+	maxWindowGrowth = 3
 	// One retry delay after a refusal, a node gets one in probeDivisor more transfers than
 	// it held then. That excess grows about eight times in each further delay.
 	probeDivisor = 8
@@ -26,31 +25,28 @@ const (
 
 // nodeWindow limits the open attempts at one node. The submitter's mutex guards it.
 type nodeWindow struct {
-	// Results open size. idleSize also applies outside an overload: in one, a node without results may be full or silent.
-	attemptCount, size, idleSize int
-	minLatency                   time.Duration // It covers the results since the last timeout.
+	attemptCount, size int
+	timedOutAt         time.Time
 	// At refusedAt the node lacked capacity, held heldCount transfers, and asked for a wait of retryDelay.
 	refusedAt  time.Time
 	heldCount  int
 	retryDelay time.Duration
 }
 
-// recordResult grows the window, unless the node's queue has used a quarter of the time from the send to the timeout.
-func (w *nodeWindow) recordResult(latency, availableTime time.Duration) {
-	w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
-	if 2*w.attemptCount >= w.size && latency-w.minLatency < availableTime/4 {
-		w.size = min(max(w.size, min(w.attemptCount, w.idleSize))+windowGrowth, maxWindow)
-	}
+// recordResult scales the window that an attempt was sent in to a latency of two thirds of its timeout. It never shrinks the window.
+func (w *nodeWindow) recordResult(finished *attempt, now time.Time) {
+	growth := min(float64(finished.submission.timeout/3*2)/float64(now.Sub(finished.startedAt)+1), maxWindowGrowth)
+	w.size = max(w.size, min(int(growth*float64(finished.windowPosition)), maxWindow))
 }
 
-// recordTimeout shrinks the window, because the node still holds the transfer.
-func (w *nodeWindow) recordTimeout() {
-	w.size, w.idleSize, w.minLatency = max(w.size-windowDecrease, minWindow), w.idleSize-windowDecrease, 0
+// recordTimeout halves the window that an attempt was sent in. The node still holds the transfer, so it must make no space for another.
+func (w *nodeWindow) recordTimeout(late *attempt) {
+	w.size, w.timedOutAt = min(w.size, max(late.windowPosition/2, minWindow)), time.Now()
 }
 
 // hasSpace ignores refusals for a submission with a refusal limit, which would otherwise end only at its timeout.
 func (w *nodeWindow) hasSpace(next *submission, now time.Time, isOverloaded bool) bool {
-	if w.attemptCount >= w.size && (isOverloaded || w.attemptCount >= w.idleSize) {
+	if w.attemptCount >= w.size && (isOverloaded || w.attemptCount >= initialWindow || now.Sub(w.timedOutAt) < maxHedgeDelay) {
 		return false
 	}
 	if w.refusedAt.IsZero() || next.maxRefusals > 0 || w.attemptCount < w.heldCount {
@@ -83,7 +79,7 @@ func (s *submitter) isExpiring(checked *submission) bool {
 // sendBacklog sends the oldest waiting submissions while a node has space.
 func (s *submitter) sendBacklog(now time.Time) {
 	for next := s.backlog.findFirst(math.MaxInt64); next != nil; next = s.backlog.findFirst(math.MaxInt64) {
-		if next.sendCount == 0 && s.isOverloaded(now) && ((!next.wasExpiring && s.isExpiring(next)) || next.deadline.Sub(now) < min(s.hedging.delay, initialHedgeDelay)) {
+		if next.sendCount == 0 && s.isOverloaded(now) && ((!next.wasExpiring && s.isExpiring(next)) || next.deadline.Sub(now) < min(s.hedging.delay, next.timeout/4*3)) {
 			s.finishSubmission(next, buildResult(StatusRefused, ReasonOverloaded, nil))
 			continue
 		}

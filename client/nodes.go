@@ -113,7 +113,7 @@ func newNodeSet(urls []string, httpClient connect.HTTPClient) (*nodeSet, error) 
 		if slices.ContainsFunc(set.nodes, func(other *node) bool { return other.url == name }) {
 			continue
 		}
-		set.nodes = append(set.nodes, &node{url: name, index: index, nodeWindow: nodeWindow{size: minWindow, idleSize: initialWindow}, expiryCalls: make(chan struct{}, maxExpiryCallCount), getService: sync.OnceValue(func() service {
+		set.nodes = append(set.nodes, &node{url: name, index: index, nodeWindow: nodeWindow{size: minWindow}, expiryCalls: make(chan struct{}, maxExpiryCallCount), getService: sync.OnceValue(func() service {
 			return bulrushv1connect.NewBulrushServiceClient(httpClient, baseURL, connect.WithCodec(convert.ResponseCodec{}),
 				connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 		})})

@@ -139,6 +139,6 @@ func (s *submitter) finishAttempt(deciding *attempt, result Result) {
 		s.blockTime = result.Time
 	}
 	s.recordSuccess(deciding.submission, time.Now())
-	deciding.target.recordResult(time.Since(deciding.startedAt), deciding.submission.deadline.Sub(deciding.startedAt))
+	deciding.target.recordResult(deciding, time.Now())
 	s.finishSubmission(deciding.submission, result)
 }

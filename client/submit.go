@@ -65,6 +65,6 @@ func (c *Client) prepareSubmission(signed Transfer, options SubmitOptions, deliv
 	}
 	return &submission{
 		transfer: signed, id: signed.ComputeID(c.network.ChainID), threshold: threshold, maxRefusals: options.MaxRefusals,
-		deliver: deliver, deadline: deadline, result: Result{Err: errors.Join(err, signed.validateFields()), NodeIndex: -1},
+		deliver: deliver, deadline: deadline, timeout: time.Until(deadline), result: Result{Err: errors.Join(err, signed.validateFields()), NodeIndex: -1},
 	}
 }

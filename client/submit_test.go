@@ -485,8 +485,16 @@ func TestTimerDelayIsPositive(t *testing.T) {
 
 // A backlog in order would send each transfer just before its timeout, and timeouts would free the window for more.
 func TestShortTimeoutsKeepAnOverloadedNodeUseful(t *testing.T) {
-	runCases(t, map[string]int{"slow node": 1000, "quick node": 4000}, func(t *testing.T, capacity int) {
+	type testCase struct {
+		capacity         int
+		latency, timeout time.Duration
+	}
+	runCases(t, map[string]testCase{
+		"slow node": {1000, 100 * time.Millisecond, 2 * time.Second}, "quick node": {4000, 100 * time.Millisecond, 2 * time.Second},
+		"long rounds": {2000, 2 * time.Second, 4 * time.Second},
+	}, func(t *testing.T, test testCase) {
 		const seconds = 16
+		capacity := test.capacity
 		ledger, freeAt := rpctest.NewChain(t, "test"), time.Now()
 		backend := &faultyBackend{Chain: ledger}
 		var mutex sync.Mutex
@@ -495,7 +503,7 @@ func TestShortTimeoutsKeepAnOverloadedNodeUseful(t *testing.T) {
 			defer mutex.Unlock()
 			freeAt = time.Now().Add(max(time.Until(freeAt), 0) + time.Duration(len(request.Transfers))*time.Second/time.Duration(capacity))
 			result := api.Result{Status: api.StatusFinal, Outcome: Applied, Height: Height(backend.receivedCount.Load())}
-			time.AfterFunc(time.Until(freeAt)+100*time.Millisecond, func() { respondToAll(result)(ctx, request, deliver) })
+			time.AfterFunc(time.Until(freeAt)+test.latency, func() { respondToAll(result)(ctx, request, deliver) })
 		}
 		client, _ := startClient(t, ledger, Config{SkipProofs: true}, backend)
 		var finalCount atomic.Int64
@@ -504,13 +512,13 @@ func TestShortTimeoutsKeepAnOverloadedNodeUseful(t *testing.T) {
 				time.Sleep(50 * time.Millisecond)
 			}
 			signed := Transfer{Sender: Address{byte(index)}, Amount: 1, PaymentID: uint64(index), ExpiresAt: uint64(time.Now().Unix() + 30)}
-			client.SubmitAsync(signed, SubmitOptions{Timeout: 2 * time.Second}, func(result Result) {
+			client.SubmitAsync(signed, SubmitOptions{Timeout: test.timeout}, func(result Result) {
 				if result.Status == StatusFinal && index >= capacity*seconds {
 					finalCount.Add(1)
 				}
 			})
 		}
-		time.Sleep(3 * time.Second)
+		time.Sleep(test.timeout + time.Second)
 		if count, expected := finalCount.Load(), int64(capacity*seconds/2/4); count < expected {
 			t.Errorf("%d transfers of the second half are final, expected at least %d", count, expected)
 		}

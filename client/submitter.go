@@ -17,6 +17,7 @@ type submission struct {
 	id          Hash
 	threshold   Percent
 	deadline    time.Time
+	timeout     time.Duration
 	maxRefusals int
 	deliver     func(Result)
 
@@ -49,8 +50,9 @@ type attempt struct {
 	submission *submission
 	target     *node
 	startedAt  time.Time
-	// knownHeight is the submitter's at startedAt.
-	knownHeight Height
+	// knownHeight is the submitter's at startedAt, and windowPosition the attemptCount of target.
+	knownHeight    Height
+	windowPosition int
 	// stream holds the attempt until it has a response, under tag once it is written.
 	stream *submitStream
 	tag    uint64
@@ -171,7 +173,7 @@ func (s *submitter) sendCopy(sent *submission, target *node, now time.Time) {
 		sent.mayBeAccepted = true
 		s.closeAttempt(sent.attempts[0])
 	}
-	started := &attempt{submission: sent, target: target, startedAt: now, knownHeight: s.knownHeight}
+	started := &attempt{submission: sent, target: target, startedAt: now, knownHeight: s.knownHeight, windowPosition: target.attemptCount + 1}
 	sent.attempts = append(sent.attempts, started)
 	sent.sendCount++
 	target.attemptCount++
@@ -220,8 +222,8 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 	s.lockForCaller()
 	defer s.unlockAndDeliverResults()
 	for _, open := range submissions {
-		if open.route != nil && open.entry != nil && reason == ReasonTimeout && open.threshold <= DefaultThreshold {
-			open.entry.recordTimeout()
+		if len(open.attempts) > 0 && reason == ReasonTimeout && open.threshold <= DefaultThreshold {
+			open.attempts[0].target.recordTimeout(open.attempts[0])
 		}
 		switch {
 		case open.route == nil:
