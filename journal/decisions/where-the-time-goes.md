@@ -63,3 +63,7 @@ It accepts the fork bombers' floods, which doubles the tunnel's work. That is pa
 - The slowest transfers have two causes, and each led in some periods: they miss two proposals, or their proof takes four to six rounds.
 
 We had expected the disk to matter, since a sync lasts 8 ms. It is the other four validators that run meanwhile.
+
+## Question for the changes
+
+What does each change that follows from this table gain at full size? Six sets run the candidates, each beside its parent on the same machines.
