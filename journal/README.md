@@ -4,6 +4,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 
 ## Decisions and measurements
 
+- [Where the time goes](decisions/where-the-time-goes.md)
 - [Proving an account without the blocks since the snapshot](decisions/account-proofs.md)
 - [The account store](decisions/account-store.md)
 - [Failed attempt: acknowledgments before each unit](decisions/acknowledged-units.md)
