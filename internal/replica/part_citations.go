@@ -28,6 +28,11 @@ type partCitation struct {
 
 func (c *partCitation) isComplete() bool { return c != nil && !slices.Contains(c.parts, nil) }
 
+// hasPartJob reports whether a join of the complete citation would repeat the work of a queued job.
+func (c *partCitation) hasPartJob() bool {
+	return slices.ContainsFunc(c.parts, func(cited *part) bool { return cited.hasJob })
+}
+
 // takeCitation accepts one citation at a time, and only from the block's proposer.
 func (r *Replica) takeCitation(entry *payloadEntry, offer payloadOffer) {
 	if entry.citation == nil && offer.leader == entry.header.Proposer && entry.header.Rules >= chain.RulesVersion2 {

@@ -36,9 +36,9 @@ type part struct {
 	encoded   []byte
 	// isOversized is set if the part far exceeded the limit on an own one when it arrived.
 	isOversized bool
-	// isChecked is set once the early check has begun. It sets payload if the part is valid.
-	isChecked bool
-	payload   application.Payload
+	// isChecked is set once the early check has begun, and hasJob until it has ended. It sets payload if the part is valid.
+	isChecked, hasJob bool
+	payload           application.Payload
 	// citedRound is that of the last proposal that has cited it, or 0. holders have sent a receipt.
 	citedRound chain.Round
 	holders    []chain.ValidatorIndex
@@ -95,10 +95,10 @@ func (s *partStore) pruneParts(round chain.Round) {
 	*s = slices.DeleteFunc(*s, func(stored *part) bool { return stored.round+retainedPartRounds < round })
 }
 
-// releaseParts lets the application reuse the decoded form of the parts before round. No job may read them.
+// releaseParts lets the application reuse the decoded form of the parts before round. No join may read them.
 func (s *partStore) releaseParts(round chain.Round) {
 	for _, stored := range *s {
-		if stored.round < round {
+		if stored.round < round && !stored.hasJob {
 			releasePayload(stored.payload)
 			stored.isChecked, stored.payload = true, nil
 		}
@@ -121,20 +121,44 @@ func (r *Replica) handlePart(sender chain.ValidatorIndex, message *wire.Part) {
 	r.payloads.parts.addPart(added, r.getOldestCitableRound())
 }
 
-// startPartCheck starts to decode and verify a part that one of the next two proposals may cite, and reports whether that has completed.
-func (r *Replica) startPartCheck() bool {
-	checked := r.payloads.parts.findMatch(func(stored *part) bool {
-		round := r.core.GetRound()
-		return !stored.isChecked && stored.citedRound == 0 && (r.isCitable(stored, round) || (r.isCitable(stored, round+1) && !r.core.IsCollecting()))
+// findUncheckedPart returns a part that one of the next two proposals may cite and whose check can start, or nil.
+func (r *Replica) findUncheckedPart() *part {
+	if len(r.payloads.parts) == 0 || len(r.stages.parts.jobs) == maxPartJobs || r.core.GetPayloadLimit() == 0 {
+		return nil
+	}
+	// An inline check for the later round would delay the own proposal.
+	round, includesNextRound := r.core.GetRound(), r.stages.areConcurrent || !r.core.IsCollecting()
+	return r.payloads.parts.findMatch(func(stored *part) bool {
+		return !stored.isChecked && stored.citedRound == 0 && (r.isCitable(stored, round) || (includesNextRound && r.isCitable(stored, round+1)))
 	})
-	if checked == nil || r.core.GetPayloadLimit() == 0 {
+}
+
+// startPartCheck starts to decode and verify the part of findUncheckedPart, and reports whether that has completed.
+func (r *Replica) startPartCheck() bool {
+	checked := r.findUncheckedPart()
+	if checked == nil {
 		return false
 	}
-	checked.isChecked = true
+	checked.isChecked, checked.hasJob = true, true
 	var payload application.Payload
 	var err error
-	return r.queueJob(&r.stages.verify, StageValidatePayload, nil, func() { payload, err = r.config.Application.ValidatePart(checked.encoded) },
-		func() { r.completePartCheck(checked, payload, err) })
+	return r.queueJob(&r.stages.parts, StageValidatePayload, nil, func() { payload, err = r.config.Application.ValidatePart(checked.encoded) }, func() {
+		checked.hasJob = false
+		r.completePartCheck(checked, payload, err)
+	})
+}
+
+// queuePartChecks keeps the other processors busy while the replica's goroutine builds or waits for the disk.
+func (r *Replica) queuePartChecks() {
+	for r.stages.areConcurrent && r.findUncheckedPart() != nil {
+		r.startPartCheck()
+	}
+}
+
+// hasLatePartCheck reports whether the proposal of round waits for the check of an earlier round's part, which would
+// otherwise expire while the checks are the bottleneck. It leaves a part of its own round to the next proposal.
+func (r *Replica) hasLatePartCheck(round chain.Round) bool {
+	return r.payloads.parts.findMatch(func(stored *part) bool { return stored.hasJob && stored.round < round && r.isCitable(stored, round) }) != nil
 }
 
 // completePartCheck leaves an invalid part without a payload. The check of a block that cites it decides what follows.

@@ -9,21 +9,22 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
-// A block passes through three queues. Each has a Worker, which runs its jobs one at a time and in order:
+// A block passes through four queues. Each has a Worker, which runs its jobs one at a time and in order:
 //
+//	parts:   decodes the parts of later payloads, and checks their signatures
 //	verify:  decodes a payload, and checks its signatures while it is speculated
 //	execute: speculates and executes
 //	disk:    syncs the log, and stores executed blocks (disk_jobs.go)
 //
 // Invariants:
-//  1. A job of verify or execute runs beside the core. It uses only the application's Executor and its own
+//  1. A job of the first three runs beside the core. It uses only the application's Executor and its own
 //     arguments. Its result reaches the replica, the pool and the core in a completion, on the replica's goroutine.
 //  2. At most one final block is between the start of its execution and the end of its storing. So the ledger,
 //     the pool and the store reach each height in that order, and differ by at most one block.
-//  3. The queues hold at most one job of each Stage, apart from up to maxVerifyJobs signature checks.
+//  3. The queues hold at most one job of each Stage, apart from up to maxVerifyJobs signature checks and maxPartJobs parts.
 //  4. They are empty unless the core runs, because catch-up uses the executor itself.
 
-const maxVerifyJobs = 4
+const maxVerifyJobs, maxPartJobs = 4, 2 * disseminatorCount
 
 // Worker runs the jobs of one queue. Only the replica's goroutine calls its methods.
 type Worker interface {
@@ -58,7 +59,7 @@ type executedBlock struct {
 }
 
 type stageState struct {
-	verify, execute jobQueue
+	parts, verify, execute jobQueue
 	// areConcurrent is false if each job runs inline, and so delays the core.
 	areConcurrent bool
 	// unstored is nil unless a block waits for its disk job, or is in it.
@@ -68,13 +69,20 @@ type stageState struct {
 }
 
 func newStageState(newWorker func() Worker) stageState {
-	state := stageState{verify: jobQueue{worker: newWorker()}, execute: jobQueue{worker: newWorker()}}
+	state := stageState{parts: jobQueue{worker: newWorker()}, verify: jobQueue{worker: newWorker()}, execute: jobQueue{worker: newWorker()}}
 	_, isInline := state.verify.worker.(InlineWorker)
 	state.areConcurrent = !isInline
 	return state
 }
 
-func (s *stageState) hasJobs() bool { return len(s.verify.jobs)+len(s.execute.jobs) != 0 }
+func (s *stageState) listQueues() [3]*jobQueue {
+	return [...]*jobQueue{&s.parts, &s.verify, &s.execute}
+}
+
+// hasBlockJobs omits the jobs of parts.
+func (s *stageState) hasBlockJobs() bool { return len(s.verify.jobs)+len(s.execute.jobs) != 0 }
+
+func (s *stageState) hasJobs() bool { return s.hasBlockJobs() || len(s.parts.jobs) != 0 }
 
 // isExecuting reports whether a final block is on its way to the store.
 func (s *stageState) isExecuting() bool { return s.unstored != nil || s.execute.hasJob(StageExecute) }
@@ -105,7 +113,7 @@ func (r *Replica) completeOldest(queue *jobQueue) {
 
 // completeFinishedJobs takes the results that are ready. No disk job may be running.
 func (r *Replica) completeFinishedJobs() {
-	for _, queue := range [...]*jobQueue{&r.stages.verify, &r.stages.execute} {
+	for _, queue := range r.stages.listQueues() {
 		for len(queue.jobs) != 0 && queue.worker.TryFinish() {
 			r.completeOldest(queue)
 		}
@@ -114,7 +122,7 @@ func (r *Replica) completeFinishedJobs() {
 
 // drainStages waits for every job and stores the executed block, before the core stops or is replaced.
 func (r *Replica) drainStages() {
-	for _, queue := range [...]*jobQueue{&r.stages.verify, &r.stages.execute} {
+	for _, queue := range r.stages.listQueues() {
 		for len(queue.jobs) != 0 {
 			queue.worker.Finish()
 			r.completeOldest(queue)

@@ -133,6 +133,7 @@ func (r *Replica) advanceStreaming() {
 		state.plannedRound = 0
 		return
 	}
+	r.queuePartChecks()
 	if r.broadcastPlannedPart(); state.isActive {
 		r.planOwnPart()
 		r.forwardEarly()

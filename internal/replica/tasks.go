@@ -35,6 +35,7 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 	if r.acquirePayloads(tasks.Payloads) {
 		return true
 	}
+	r.queuePartChecks()
 	// Work that pauses the core waits until the own unit has left, unless that unit needs its result.
 	stages, mayPauseCore := &r.stages, tasks.NeedsCommits || !tasks.IsBlocking
 	if len(tasks.FinalBlocks) != 0 && !stages.isExecuting() && (mayPauseCore || stages.areConcurrent) {
@@ -46,7 +47,7 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 	switch {
 	case stages.unstored != nil && mayPauseCore:
 		r.storeExecutedBlock(r.startJob)
-	case stages.verify.hasJob(StageValidatePayload), tasks.NeedsCommits && stages.hasJobs():
+	case stages.verify.hasJob(StageValidatePayload), tasks.NeedsCommits && stages.hasBlockJobs(), tasks.Build != nil && r.hasLatePartCheck(tasks.Build.Round):
 		return false
 	case tasks.Build != nil:
 		r.core.HandleBuiltPayload(*tasks.Build, r.buildPayload(tasks.Build))
@@ -65,10 +66,11 @@ func (r *Replica) acquirePayloads(blocks []*dag.Block) (hasProgress bool) {
 	var unchecked []*payloadEntry
 	r.payloads.missing, r.payloads.missingParts = r.payloads.missing[:0], r.payloads.missingParts[:0]
 	for _, block := range blocks {
-		if entry := r.acquirePayload(block); entry.needsCheck() {
+		switch entry := r.acquirePayload(block); {
+		case !entry.needsCheck():
+			hasProgress = r.core.HandlePayload(block, entry.payload != nil) || hasProgress
+		case entry.encoded != nil || !entry.citation.hasPartJob():
 			unchecked = append(unchecked, entry)
-		} else if r.core.HandlePayload(block, entry.payload != nil) {
-			hasProgress = true
 		}
 	}
 	return (len(unchecked) != 0 && !r.stages.verify.hasJob(StageValidatePayload) && r.startPayloadChecks(unchecked)) || hasProgress
