@@ -117,6 +117,9 @@ func (f *latencyFlags) writeLatencies(output io.Writer, result *sim.LatencyResul
 		"longest gap %s; per validator %.1f timeouts and %s of CPU a round; most demoted: %d honest, %d others\n",
 		result.LongestGap.Round(time.Millisecond), float64(result.LeaderTimeoutCount)/float64(f.validatorCount),
 		cpuTime.Round(10*time.Microsecond), result.MaxDemotedHonest, result.MaxDemotedHostile)
+	if err == nil && result.RequestedShardCount != 0 {
+		_, err = fmt.Fprintf(output, "%d shards requested in %d rounds\n", result.RequestedShardCount, result.RoundCount)
+	}
 	if err == nil && result.SentPartCount != 0 {
 		_, err = fmt.Fprintf(output, "parts: %d sent, %d joined, %d fetched; %d whole payloads fetched\n",
 			result.SentPartCount, result.JoinedPartCount, result.FetchedPartCount, result.FetchedPayloadCount)

@@ -15,6 +15,11 @@ const (
 	// A broadcast may miss usualFailureRate of the receivers, or bareQuorumFailureRate if the quorum needs nearly all.
 	usualFailureRate      = 0.02
 	bareQuorumFailureRate = 0.003
+	// repairedFailureRate applies instead where those receivers can request their missing shards in time. It assumes
+	// as many withholding relays as the other rates do, but a leader soon avoids those, and then about 2% request any.
+	repairedFailureRate = 0.35
+	// Below minRepairedBytes that rate would leave no spare shard, which is slower than the usual code.
+	minRepairedBytes = 116 << 10
 	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
 	prunedShardRounds = 4
 	// maxRoundLead is the number of rounds by which a relayed shard or an awaited payload may be ahead. A leader has turns in any number of later rounds.
@@ -43,17 +48,24 @@ func newRelayBudgets(network *chain.Network) []tokenbucket.Bucket {
 	return budgets
 }
 
+// computeRelayCost charges a small group as a third of the validators, so a leader cannot spend its budget on a few connections.
+func computeRelayCost(shardSize, receiverCount, validatorCount int) int64 {
+	return int64(max(receiverCount, validatorCount/3)) * int64(shardSize+relayedMessageCost)
+}
+
 func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	defer r.endStage(StageBroadcast, r.beginStage())
 	encoded := wire.Encode(r.era, r.citeParts(proposal))
 	r.markMilestone(MilestoneProposed, proposal.GetLeaderRound(), len(encoded))
 	r.payloads.drain.recordBroadcast(r.now, len(encoded))
-	failureRate := usualFailureRate
+	key, failureRate := r.buildBroadcastKey(r.self, proposal), usualFailureRate
 	if !r.hasQuorumMargin() {
 		failureRate = bareQuorumFailureRate
+	} else if len(encoded) >= minRepairedBytes && r.isRepairable(key) && r.selectRoundLane() == transport.LaneDatagram && r.distances.path.RoundTrip == 0 {
+		failureRate = repairedFailureRate
 	}
 	nextLeader, hasNextLeader := r.core.FindLeader()
-	r.broadcastMessage(r.buildBroadcastKey(r.self, proposal), encoded, failureRate, nextLeader, hasNextLeader, r.core.IsRelayCandidate)
+	r.broadcastMessage(key, encoded, failureRate, nextLeader, hasNextLeader, r.core.IsRelayCandidate)
 }
 
 // isReceiver omits a lagging validator from the broadcast of a part. Its link may be narrower than the chain,
@@ -135,6 +147,7 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	result, err := r.assembler.Add(shard, peer)
 	if result.Verified {
 		r.peers.Work.TryCharge(r.now, key.Leader, rootCost, rootCost)
+		r.scheduleRepair(key)
 		if mustRelay {
 			r.relayShard(shard, encoded)
 		} else {
@@ -170,11 +183,11 @@ func (r *Replica) relayShard(shard *broadcast.Shard, encoded []byte) {
 			receivers = append(receivers, peer)
 		}
 	}
-	// A small group is charged as a third of the validators, so a leader cannot spend its budget on a few connections.
-	if cost := int64(max(len(receivers), count/3)) * int64(len(encoded)+relayedMessageCost); !r.relayBudgets[leader].TryTakeTokens(r.now, cost) {
+	if !r.relayBudgets[leader].TryTakeTokens(r.now, computeRelayCost(len(encoded), len(receivers), count)) {
 		return
 	}
 	r.counters.ShardsRelayed++
+	r.retainShard(shard.Key, encoded)
 	r.traffic[leader].RelayedBytes += uint64(len(receivers) * len(encoded))
 	r.sendRoundMessage(encoded, receivers...)
 }

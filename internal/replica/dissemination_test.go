@@ -95,6 +95,22 @@ func TestRelayBudgetCoversTheLargestProposalAndIsRenewed(t *testing.T) {
 	}
 }
 
+func TestRelayBudgetCoversEveryCodeThatALeaderChooses(t *testing.T) {
+	const maxHeaderBytes = 1 << 10
+	for _, count := range []int{minDatagramValidators, 95, 127, relayValidatorCount, 1000} {
+		network := blockstoretest.NewChain(t, count, 0, 1).Network
+		for _, failureRate := range []float64{usualFailureRate, repairedFailureRate} {
+			for size := minRepairedBytes; size <= int(network.Parameters.MaxPayloadBytes)+100*count; size += 16 << 10 {
+				shape, _ := broadcast.ChooseShape(size, count-1, count*2/3, 60<<20, failureRate, broadcast.Path{})
+				cost := computeRelayCost(size/shape.DataShards+maxHeaderBytes, count/shape.GroupCount+1, count)
+				if !newRelayBudgets(network)[0].TryTakeTokens(0, cost) {
+					t.Errorf("%d validators, failure rate %g: %d bytes in the shape %+v cost %d, which exceeds the budget", count, failureRate, size, shape, cost)
+				}
+			}
+		}
+	}
+}
+
 func TestProposalsOfOtherRoundsDoNotEvictTheAwaitedPayload(t *testing.T) {
 	f, payload := newRelayFixture(t), []byte{1}
 	deliverProposal := func(round chain.Round) *chain.Block {

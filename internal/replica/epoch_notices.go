@@ -36,7 +36,7 @@ type epochNotifier struct {
 
 // needsEpochNotice is false for messages that name their era, and for entries, which are the same in every epoch.
 func needsEpochNotice(kind wire.Kind) bool {
-	return !wire.IsBoundToEra(kind) && kind != wire.KindForward && kind != kindTopUp
+	return !wire.IsBoundToEra(kind) && kind != wire.KindForward && kind != kindTopUp && kind != kindShardRequest
 }
 
 // Send implements transport.Transport.

@@ -48,6 +48,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleLinkProbeMessage(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == kindPartReceipt && r.isValidatorLink(peer):
 		r.handlePartReceipt(chain.ValidatorIndex(peer), encoded[1:])
+	case encoded[0] == kindShardRequest && r.isValidatorLink(peer):
+		r.handleShardRequest(chain.ValidatorIndex(peer), encoded)
 	case encoded[0] == kindTopUp && r.isValidatorLink(peer):
 		r.handleTopUp(peer, encoded[1:])
 	case encoded[0] == kindRelayedEntries && r.isValidatorLink(peer):

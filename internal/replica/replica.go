@@ -105,6 +105,7 @@ type Replica struct {
 	// relayBudgets is indexed by leader.
 	relayBudgets []tokenbucket.Bucket
 	relayScores  *broadcast.RelayScores
+	shardRepair  shardRepairState
 
 	// core belongs to the era of the log. It is nil in an observer.
 	core *consensus.Core
@@ -260,6 +261,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 	}
 	if r.err == nil && r.jobs.running == nil && r.isValidator {
 		r.requestCheckpoint()
+		r.requestShards()
 		r.requestPayloads()
 		r.fetchMissedCertificates()
 		r.sendLinkProbes()

@@ -89,6 +89,8 @@ type Counters struct {
 	// PartsSent counts the parts that this node has broadcast, PartsJoined those that it has
 	// used for the blocks of other leaders, and PartsFetched those of the latter that it had to request.
 	PartsSent, PartsJoined, PartsFetched uint64
+	// ShardsRequested counts the requests for shards that had not arrived in time.
+	ShardsRequested uint64
 	// EventsDeferred counts the messages and connections that waited for a job.
 	EventsDeferred                                                      uint64
 	Eras, CatchUps, PayloadsFetched, ShardsRelayed, Penalties, LogSyncs uint64

@@ -48,9 +48,11 @@ type assembly struct {
 	senders    []chain.ValidatorIndex
 	// verifiedIndexes has a bit for each verified shard, and leaderIndexes for each that the leader delivered.
 	verifiedIndexes, leaderIndexes uint64
-	received                       []verifiedBody
-	receivedBytes                  int
-	state                          assemblyState
+	// firstShard has the relays. It is nil unless the state is stateCollecting.
+	firstShard    *Shard
+	received      []verifiedBody
+	receivedBytes int
+	state         assemblyState
 }
 
 type assemblyState uint8
@@ -130,6 +132,29 @@ func (a *Assembler) Add(shard *Shard, sender chain.ValidatorIndex) (Result, erro
 	a.chargeBytes(target, getBodyOffset(shard.TotalShards, shard.GroupCount*shard.TotalShards)+len(shard.receiverGroups)+len(shard.body))
 	a.enforceByteLimits(shard.Key.Leader)
 	return Result{Verified: true}, nil
+}
+
+// SelectRepairRelays returns one relay for each shard that receiver needs to decode the broadcast of key.
+// Each attempt selects relays of another group than the receiver's own, as far as there are such groups.
+func (a *Assembler) SelectRepairRelays(key Key, receiver chain.ValidatorIndex, attempt int) (relays []chain.ValidatorIndex) {
+	position := slices.IndexFunc(a.assemblies[key.Leader], func(candidate *assembly) bool {
+		return candidate.key == key && candidate.state == stateCollecting
+	})
+	if position < 0 {
+		return nil
+	}
+	target := a.assemblies[key.Leader][position]
+	shard, neededCount := target.firstShard, target.firstShard.DataShards-len(target.received)
+	for offset := 0; offset < shard.TotalShards && len(relays) < neededCount; offset++ {
+		// The receivers of one relay spread their requests over the missing indexes and the other groups.
+		index := (int(receiver) + attempt + offset) % shard.TotalShards
+		groupOffset := 1 + (int(receiver)/shard.TotalShards+attempt)%max(1, shard.GroupCount-1)
+		relay := shard.getGroupRelay(index, (shard.getGroup(index, receiver)+groupOffset)%shard.GroupCount)
+		if target.verifiedIndexes&(1<<index) == 0 && relay != receiver {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
 }
 
 // ComputeRootCost returns the work, in batched signature checks, of verifying and
@@ -222,7 +247,7 @@ func (a *Assembler) createAssembly(shard *Shard) *assembly {
 		assemblies = slices.Delete(assemblies, 0, 1)
 		a.stats.Roots--
 	}
-	created := &assembly{key: shard.Key, headerHash: shard.headerHash, signature: shard.signature}
+	created := &assembly{key: shard.Key, headerHash: shard.headerHash, signature: shard.signature, firstShard: shard}
 	a.assemblies[shard.Key.Leader] = append(assemblies, created)
 	a.stats.Roots++
 	return created
@@ -280,7 +305,7 @@ func (a *Assembler) evictAssembly(target *assembly) {
 
 func (a *Assembler) finishAssembly(target *assembly, state assemblyState) {
 	a.chargeBytes(target, -target.receivedBytes)
-	target.received, target.state = nil, state
+	target.firstShard, target.received, target.state = nil, nil, state
 }
 
 func (a *Assembler) chargeBytes(target *assembly, byteCount int) {

@@ -114,11 +114,15 @@ func (s *Shard) IsServedByLeader(validator chain.ValidatorIndex) bool {
 // GetRelay returns the relay that forwards the shard with index to receiver. By default each index
 // groups the receivers differently, so few receivers have the same relays.
 func (s *Shard) GetRelay(index int, receiver chain.ValidatorIndex) chain.ValidatorIndex {
+	return s.getGroupRelay(index, s.getGroup(index, receiver))
+}
+
+func (s *Shard) getGroup(index int, receiver chain.ValidatorIndex) int {
 	group := int(receiver) + index*(int(receiver)/s.GroupCount)
 	if len(s.receiverGroups) != 0 {
 		group = int(s.receiverGroups[index*len(s.receiverGroups)/s.TotalShards+int(receiver)])
 	}
-	return s.getGroupRelay(index, group%s.GroupCount)
+	return group % s.GroupCount
 }
 
 // Encode returns totalShards messages that start with kind. Any dataShards of them

@@ -83,6 +83,8 @@ type Result struct {
 	EntryCount int
 	// These sum the counters of the honest nodes.
 	SentPartCount, JoinedPartCount, FetchedPartCount, FetchedPayloadCount uint64
+	// RequestedShardCount is the number of requests for shards that had not arrived in time.
+	RequestedShardCount uint64
 	// ResumeRounds and ResumeTime run from the heal to the next final block.
 	ResumeRounds int
 	ResumeTime   time.Duration

@@ -297,6 +297,7 @@ func (n *node) collectCounters() {
 	result.SentPartCount += counters.PartsSent
 	result.JoinedPartCount += counters.PartsJoined
 	result.FetchedPartCount += counters.PartsFetched
+	result.RequestedShardCount += counters.ShardsRequested
 	result.FetchedPayloadCount += counters.PayloadsFetched
 	result.LeaderTimeoutCount += counters.LeaderTimeouts
 	result.TipCollectionCount += counters.TipCollections
