@@ -11,15 +11,18 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 )
 
+var (
+	// A broadcast has usualRedundancy, or bareQuorumRedundancy if the quorum needs nearly all receivers.
+	usualRedundancy      = broadcast.Redundancy{MaxFailureRate: 0.02}
+	bareQuorumRedundancy = broadcast.Redundancy{MaxFailureRate: 0.003}
+	// repairedRedundancy applies where receivers can request their missing shards in time. Its rate assumes as many
+	// withholding relays as the others do, but a leader soon avoids those, and then few receivers request any.
+	repairedRedundancy = broadcast.Redundancy{MaxFailureRate: 0.35, MinSpareShards: 1}
+)
+
 const (
-	// A broadcast may miss usualFailureRate of the receivers, or bareQuorumFailureRate if the quorum needs nearly all.
-	usualFailureRate      = 0.02
-	bareQuorumFailureRate = 0.003
-	// repairedFailureRate applies instead where those receivers can request their missing shards in time. It assumes
-	// as many withholding relays as the other rates do, but a leader soon avoids those, and then about 2% request any.
-	repairedFailureRate = 0.35
-	// Below minRepairedBytes that rate would leave no spare shard, which is slower than the usual code.
-	minRepairedBytes = 116 << 10
+	// Below minRepairedBytes, two whole copies are faster than shards.
+	minRepairedBytes = 56 << 10
 	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
 	prunedShardRounds = 4
 	// maxRoundLead is the number of rounds by which a relayed shard or an awaited payload may be ahead. A leader has turns in any number of later rounds.
@@ -58,14 +61,14 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	encoded := wire.Encode(r.era, r.citeParts(proposal))
 	r.markMilestone(MilestoneProposed, proposal.GetLeaderRound(), len(encoded))
 	r.payloads.drain.recordBroadcast(r.now, len(encoded))
-	key, failureRate := r.buildBroadcastKey(r.self, proposal), usualFailureRate
+	key, redundancy := r.buildBroadcastKey(r.self, proposal), usualRedundancy
 	if !r.hasQuorumMargin() {
-		failureRate = bareQuorumFailureRate
+		redundancy = bareQuorumRedundancy
 	} else if len(encoded) >= minRepairedBytes && r.isRepairable(key) && r.selectRoundLane() == transport.LaneDatagram && r.distances.path.RoundTrip == 0 {
-		failureRate = repairedFailureRate
+		redundancy = repairedRedundancy
 	}
 	nextLeader, hasNextLeader := r.core.FindLeader()
-	r.broadcastMessage(key, encoded, failureRate, nextLeader, hasNextLeader, r.core.IsRelayCandidate)
+	r.broadcastMessage(key, encoded, redundancy, nextLeader, hasNextLeader, r.core.IsRelayCandidate)
 }
 
 // isReceiver omits a lagging validator from the broadcast of a part. Its link may be narrower than the chain,
@@ -74,8 +77,8 @@ func (r *Replica) isReceiver(peer chain.ValidatorIndex, key broadcast.Key) bool 
 	return r.isSubscribed(peer) && (!key.IsPart || r.core.IsFollowing(peer))
 }
 
-// broadcastMessage sends encoded to every validator: directly if that is cheap, else through relays, which may miss failureRate of them.
-func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, failureRate float64,
+// broadcastMessage sends encoded to every validator: directly if that is cheap, else through relays.
+func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, redundancy broadcast.Redundancy,
 	nextLeader chain.ValidatorIndex, hasNextLeader bool, isRelayCandidate func(chain.ValidatorIndex) bool) {
 	var peers, relays []chain.ValidatorIndex
 	for index := range r.validators.Len() {
@@ -87,7 +90,7 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, failureRat
 		}
 	}
 	relays = r.relayScores.RemoveWorst(relays)
-	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), r.config.UplinkBytesPerSecond, failureRate, r.distances.path)
+	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), r.config.UplinkBytesPerSecond, redundancy, r.distances.path)
 	if !isCoded {
 		for _, peer := range peers {
 			r.sendEncoded(peer, encoded)

@@ -83,7 +83,7 @@ func TestOversizedShardIsNotRelayed(t *testing.T) {
 func TestRelayBudgetCoversTheLargestProposalAndIsRenewed(t *testing.T) {
 	f := newRelayFixture(t)
 	size := int(f.config.Network.Parameters.MaxPayloadBytes) + 700<<10
-	shape, _ := broadcast.ChooseShape(size, relayValidatorCount-1, relayValidatorCount-2, 60<<20, usualFailureRate, broadcast.Path{})
+	shape, _ := broadcast.ChooseShape(size, relayValidatorCount-1, relayValidatorCount-2, 60<<20, usualRedundancy, broadcast.Path{})
 	for index, step := range []struct {
 		now       time.Duration
 		isRelayed bool
@@ -99,12 +99,12 @@ func TestRelayBudgetCoversEveryCodeThatALeaderChooses(t *testing.T) {
 	const maxHeaderBytes = 1 << 10
 	for _, count := range []int{minDatagramValidators, 95, 127, relayValidatorCount, 1000} {
 		network := blockstoretest.NewChain(t, count, 0, 1).Network
-		for _, failureRate := range []float64{usualFailureRate, repairedFailureRate} {
+		for _, redundancy := range []broadcast.Redundancy{usualRedundancy, repairedRedundancy} {
 			for size := minRepairedBytes; size <= int(network.Parameters.MaxPayloadBytes)+100*count; size += 16 << 10 {
-				shape, _ := broadcast.ChooseShape(size, count-1, count*2/3, 60<<20, failureRate, broadcast.Path{})
+				shape, _ := broadcast.ChooseShape(size, count-1, count*2/3, 60<<20, redundancy, broadcast.Path{})
 				cost := computeRelayCost(size/shape.DataShards+maxHeaderBytes, count/shape.GroupCount+1, count)
 				if !newRelayBudgets(network)[0].TryTakeTokens(0, cost) {
-					t.Errorf("%d validators, failure rate %g: %d bytes in the shape %+v cost %d, which exceeds the budget", count, failureRate, size, shape, cost)
+					t.Errorf("%d validators, %+v: %d bytes in the shape %+v cost %d, which exceeds the budget", count, redundancy, size, shape, cost)
 				}
 			}
 		}

@@ -94,9 +94,9 @@ func (r *Replica) broadcastPart(round chain.Round) {
 	defer r.endStage(StageBroadcast, r.beginStage())
 	r.payloads.parts.addPart(own, r.getOldestCitableRound())
 	r.counters.PartsSent++
-	failureRate := partFailureRate
+	redundancy := broadcast.Redundancy{MaxFailureRate: partFailureRate}
 	if !r.hasQuorumMargin() {
-		failureRate = usualFailureRate
+		redundancy = usualRedundancy
 	}
 	// The collectors until round have no time to relay.
 	var collectors []chain.ValidatorIndex
@@ -110,7 +110,7 @@ func (r *Replica) broadcastPart(round chain.Round) {
 		leader, hasLeader = r.core.FindFirstLeader(round + 1)
 	}
 	r.broadcastMessage(broadcast.Key{Era: r.era, Round: round, Leader: r.self, IsPart: true},
-		wire.Encode(r.era, &wire.Part{Round: round, Payload: own.encoded}), failureRate, leader, hasLeader,
+		wire.Encode(r.era, &wire.Part{Round: round, Payload: own.encoded}), redundancy, leader, hasLeader,
 		func(peer chain.ValidatorIndex) bool {
 			return r.core.IsPunctual(peer) && !slices.Contains(collectors, peer)
 		})

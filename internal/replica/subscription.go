@@ -200,7 +200,7 @@ func (r *Replica) setPaused(isPaused bool) {
 func (r *Replica) estimateLiveBytes(blockBytes int) int {
 	count := r.validators.Len()
 	size := blockBytes + count*len(chain.Signature{})
-	shape, isCoded := broadcast.ChooseShape(size, count-1, count-1, r.config.UplinkBytesPerSecond, usualFailureRate, r.distances.path)
+	shape, isCoded := broadcast.ChooseShape(size, count-1, count-1, r.config.UplinkBytesPerSecond, usualRedundancy, r.distances.path)
 	if !isCoded {
 		return size
 	}

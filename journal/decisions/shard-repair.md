@@ -40,7 +40,7 @@ So the spare copies cost nothing until they are needed, and the shard format is 
 | The code is fixed, and does not follow the observed loss. | Attackers could relay until the code is thin, and then withhold together. Requests handle that case at once, and the relay scores end it. |
 | The response is charged to the peer's budget for fetches. | A hostile requester gets no byte that it could not get before. |
 | No request if more than four shards are missing. | A leader that withholds shards from its relays causes at most eight small messages per validator. |
-| The full code below 116 KiB, after a timeout, near a bare quorum and between distant validators | A request costs a round trip, and a loss can then cost a round. |
+| The full code below 56 KiB, after a timeout, near a bare quorum and between distant validators | A request costs a round trip, and a loss can then cost a round. |
 
 ## Results
 

@@ -61,10 +61,17 @@ func (p Path) estimateDelay(shape Shape, size, validatorCount int) time.Duration
 	return p.RoundTrip*time.Duration(CountExtraRoundTrips(shardSize, p.InitialWindowBytes)) + detour
 }
 
-// ChooseShape returns the shape that spreads size bytes soonest among those with which a receiver
-// fails to decode with a probability of at most maxFailureRate. It returns false if the leader
-// should send directly. journal/decisions/dissemination.md has the cost model.
-func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, maxFailureRate float64, path Path) (best Shape, isCoded bool) {
+// Redundancy is what a code must provide.
+type Redundancy struct {
+	// MaxFailureRate limits the probability that a receiver's own relays deliver too few shards.
+	MaxFailureRate float64
+	// MinSpareShards is the least difference between Shape.TotalShards and Shape.DataShards.
+	MinSpareShards int
+}
+
+// ChooseShape returns the shape that spreads size bytes soonest among those with redundancy. It returns false
+// if the leader should send directly. journal/decisions/dissemination.md has the cost model.
+func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, redundancy Redundancy, path Path) (best Shape, isCoded bool) {
 	if size*receiverCount <= maxDirectBytes || candidateCount < minCandidateCount {
 		return Shape{}, false
 	}
@@ -72,7 +79,7 @@ func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, 
 	bestCost := math.MaxInt
 	maxRelayCount := min(candidateCount, MaxRelays)
 	for totalShards := 1; totalShards <= min(maxRelayCount, MaxShards); totalShards++ {
-		dataShards := totalShards - countLostShards(totalShards, maxFailureRate)
+		dataShards := totalShards - max(countLostShards(totalShards, redundancy.MaxFailureRate), redundancy.MinSpareShards)
 		for groupCount := 1; dataShards > 0 && groupCount*totalShards <= maxRelayCount; groupCount++ {
 			// The leader, a relay and a receiver handle their messages one after the other.
 			messageCount := groupCount*totalShards + receiverCount/groupCount + receiverCostFactor*totalShards

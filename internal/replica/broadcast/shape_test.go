@@ -11,7 +11,7 @@ func TestChosenShapesKeepTheFailureRate(t *testing.T) {
 	const trialCount, maxFailureRate = 20000, 0.01
 	for _, validatorCount := range []int{4, 10, 40, 300, 1000} {
 		for _, size := range []int{100, 20 << 10, 35 << 10, 100 << 10, 300 << 10, 2 << 20} {
-			shape, isCoded := ChooseShape(size, validatorCount-1, validatorCount-2, 60<<20, maxFailureRate, Path{})
+			shape, isCoded := ChooseShape(size, validatorCount-1, validatorCount-2, 60<<20, Redundancy{MaxFailureRate: maxFailureRate}, Path{})
 			if expected := validatorCount > 4 && size*(validatorCount-1) > maxDirectBytes; isCoded != expected {
 				t.Fatalf("%d bytes for %d validators: isCoded is %t", size, validatorCount, isCoded)
 			}
@@ -37,8 +37,16 @@ func TestChosenShapesKeepTheFailureRate(t *testing.T) {
 
 func TestShardsOfABlockFitInDatagrams(t *testing.T) {
 	for size := 20 << 10; size <= 700<<10; size += 10 << 10 {
-		if shape, _ := ChooseShape(size, 280, 200, 60<<20, 0.02, Path{}); getBodySize(size, shape.DataShards) > maxDatagramBodyBytes+1 {
+		if shape, _ := ChooseShape(size, 280, 200, 60<<20, Redundancy{MaxFailureRate: 0.02}, Path{}); getBodySize(size, shape.DataShards) > maxDatagramBodyBytes+1 {
 			t.Errorf("%d bytes have the shape %+v, expected shards of at most %d bytes", size, shape, maxDatagramBodyBytes)
+		}
+	}
+}
+
+func TestAHighFailureRateLeavesTheRequiredSpareShard(t *testing.T) {
+	for size := 20 << 10; size <= 400<<10; size += 10 << 10 {
+		if shape, _ := ChooseShape(size, 280, 200, 60<<20, Redundancy{0.35, 1}, Path{}); shape.TotalShards != shape.DataShards+1 {
+			t.Errorf("%d bytes have the shape %+v, expected one spare shard", size, shape)
 		}
 	}
 }
@@ -47,7 +55,7 @@ func TestShardsForDistantValidatorsFitTheInitialWindow(t *testing.T) {
 	const validatorCount, size = 300, 100 << 10
 	for _, windowBytes := range []int{10 * 1448, 56 << 10} {
 		path := Path{RoundTrip: 150 * time.Millisecond, InitialWindowBytes: windowBytes}
-		shape, _ := ChooseShape(size, validatorCount-1, 200, 60<<20, 0.02, path)
+		shape, _ := ChooseShape(size, validatorCount-1, 200, 60<<20, Redundancy{MaxFailureRate: 0.02}, path)
 		if shardSize := shape.computeAssignedShardSize(size, validatorCount); shardSize > windowBytes || shape.GroupCount < 5 {
 			t.Errorf("%+v has shards of %d bytes, expected at most %d and at least 5 groups", shape, shardSize, windowBytes)
 		}

@@ -82,7 +82,7 @@ func (l framingLeader) scheduleShards(round chain.Round, proposal []byte) {
 		}
 	}
 	shape, isCoded := broadcast.ChooseShape(
-		len(proposal), len(receivers), candidateCount, framingUplinkBytesPerSecond, framingFailureRate, broadcast.Path{})
+		len(proposal), len(receivers), candidateCount, framingUplinkBytesPerSecond, broadcast.Redundancy{MaxFailureRate: framingFailureRate}, broadcast.Path{})
 	if !isCoded {
 		l.scheduleMessages(sendAt, receivers, proposal)
 		return
