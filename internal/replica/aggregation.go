@@ -58,7 +58,7 @@ func (r *Replica) sendCoreMessages(output *consensus.Output, hasForwarded bool) 
 		r.announceDistances(send.Peer)
 		if isNewUnit := output.MustSync && send.Message[0] == wire.KindUnits; !isNewUnit {
 			r.sendEncoded(send.Peer, send.Message)
-		} else if hasForwarded || !r.sendThroughAggregators(send) {
+		} else if r.recordOwnUnit(); hasForwarded || !r.sendThroughAggregators(send) {
 			r.sendRoundMessage(send.Message, send.Peer)
 		}
 	}

@@ -153,6 +153,7 @@ type Replica struct {
 	entryRelay          entryRelayState
 	links               sparseLinkState
 	aggregation         aggregationState
+	lane                laneState
 }
 
 // Open recovers a replica from its log, to which it writes nothing.
@@ -389,6 +390,7 @@ func (r *Replica) sendOutput(output *consensus.Output) {
 	}
 	for range output.LeaderTimeoutCount {
 		r.config.Application.NoteLeaderTimeout()
+		r.lane.recordTimeout(r.now)
 	}
 	r.enterStreamingRound()
 	hasForwarded := false

@@ -1,17 +1,45 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// minDatagramValidators is the size of a network from which packets, not delays, limit a round (journal/decisions/datagrams.md).
-const minDatagramValidators = 64
+const (
+	// minDatagramValidators is the size of a network from which packets, not delays, limit a round (journal/decisions/datagrams.md).
+	minDatagramValidators = 64
+	// A timeout stops the datagrams for datagramPause, unless minProvenUnitCount own units have taken them since the last one.
+	datagramPause      = 400 * time.Millisecond
+	minProvenUnitCount = 4
+)
+
+// laneState detects the loss of datagrams. After rounds in which they worked, a timeout usually has a bad leader
+// as its cause, and the transfers that have waited for it should not also get the slower rounds of TCP.
+type laneState struct {
+	datagramUnitCount int
+	pausedUntil       time.Duration
+}
+
+func (s *laneState) recordTimeout(now time.Duration) {
+	if s.datagramUnitCount < minProvenUnitCount {
+		s.pausedUntil = now + datagramPause
+	}
+	s.datagramUnitCount = 0
+}
+
+// recordOwnUnit precedes the sending of a new unit.
+func (r *Replica) recordOwnUnit() {
+	if r.selectRoundLane() == transport.LaneDatagram {
+		r.lane.datagramUnitCount++
+	}
+}
 
 // selectRoundLane returns the lane for a shard, a forward or the first copy of a unit. The loss of one of them
-// costs nothing while the quorum has a margin. A timeout shows that this may not hold.
+// costs nothing while the quorum has a margin. A failed attempt and repeated timeouts show that this may not hold.
 func (r *Replica) selectRoundLane() transport.Lane {
-	if r.validators.Len() < minDatagramValidators || r.now < r.aggregation.directUntil || r.core.GetStatus().Attempt > 0 || !r.hasQuorumMargin() {
+	if r.validators.Len() < minDatagramValidators || r.now < r.lane.pausedUntil || r.core.GetStatus().Attempt > 0 || !r.hasQuorumMargin() {
 		return transport.LaneLive
 	}
 	return transport.LaneDatagram

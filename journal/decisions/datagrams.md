@@ -55,3 +55,10 @@ A sleep of 1 ms between the collector's batches, to save wake-ups, lengthened th
 QUIC was not built: it acknowledges its datagrams too, and moves the cost of a stream into the process.
 
 Explicit acknowledgments proved not to be rare, and [their rule changed](slow-machine-cost.md#packets).
+
+## The first timeout
+
+Every timeout used to stop the datagrams for 400 ms. In `fork-bomb`, a bad leader causes one every 5 s. The 47 rounds in those pauses took 77 ms in the mean, against 66 ms for 632 others,
+and they are the rounds that prove the transfers which the timeout has already delayed. Now a timeout starts a pause only if fewer than four own units have taken datagrams since the last one.
+
+Two bolder rules failed `TestLostDatagramsLeaveShortGaps`, with a gap of 2.6 s when all datagrams vanish from the start: a pause only at a second timeout within about a second, with and without datagrams for the backup leader's attempt.

@@ -10,10 +10,11 @@ func TestLostDatagramsLeaveShortGaps(t *testing.T) {
 	t.Parallel()
 	const maxGap = 2 * time.Second
 	for name, isLost := range map[string]func(count int, sender, receiver *node) bool{
-		"all":                   func(int, *node, *node) bool { return true },
-		"one in seven":          func(count int, _, _ *node) bool { return count%7 == 0 },
-		"those of half":         func(_ int, sender, _ *node) bool { return sender.id%2 == 0 },
-		"those to eight of all": func(_ int, _, receiver *node) bool { return receiver.id < 8 },
+		"all":                     func(int, *node, *node) bool { return true },
+		"all after the first 600": func(count int, _, _ *node) bool { return count > 600 },
+		"one in seven":            func(count int, _, _ *node) bool { return count%7 == 0 },
+		"those of half":           func(_ int, sender, _ *node) bool { return sender.id%2 == 0 },
+		"those to eight of all":   func(_ int, _, receiver *node) bool { return receiver.id < 8 },
 	} {
 		scenario := NewScenario(1, 64)
 		scenario.MinDuration, scenario.StopsAtHeal = 3*time.Second, true
