@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
@@ -36,7 +37,7 @@ func (r *Replica) relayPendingEntries() {
 		return
 	}
 	r.entryRelay.relayedHeight, r.entryRelay.nextAt = height, r.now+followerForwardInterval
-	if r.config.Application.HasPending() && !r.isConnectedToQuorum() {
+	if r.config.Application.HasPending() && r.links.shortageAt != consensus.NoDeadline && !r.isConnectedToQuorum() {
 		r.forwardDueEntries()
 	} else {
 		r.forgetEntries(func(*sentEntry) bool { return true })
@@ -47,10 +48,12 @@ func (r *Replica) isConnectedToQuorum() bool {
 	var connectedWeight chain.Weight
 	for index, weight := range r.validators.Weights {
 		if validator := chain.ValidatorIndex(index); validator == r.self || r.isConnected(validator) {
-			connectedWeight += weight
+			if connectedWeight += weight; r.validators.IsQuorum(connectedWeight) {
+				return true
+			}
 		}
 	}
-	return r.validators.IsQuorum(connectedWeight)
+	return false
 }
 
 // handleRelayedEntries drops a batch beyond the budget of peer, which repeats it for lack of a receipt.

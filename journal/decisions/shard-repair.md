@@ -68,3 +68,13 @@ In `TestLargeProposalsHaveLittleRedundancyAndOutlastWithholdingRelays`, validato
 | --- | --- |
 | One copy per machine, which its validators pass to each other | It would remove most of the tunnels' cost, but only because the testbed puts five validators on a machine. Independent validators gain nothing. |
 | Half-aggregated signatures, 32 bytes less per transfer | A stored block could no longer show each transfer's own signature. |
+
+## Smaller changes
+
+None was timed alone. The shares are those of the testbed's profiles before the change.
+
+| change | share of a validator |
+| --- | --- |
+| The log's compaction copies the records three times instead of up to eight. | 6% of the allocation |
+| The log grows by up to 16 MiB instead of 4. Each step has three syncs and rewrites the era's first batch. | 7 steps instead of about 23 in a burst's first full era, by calculation |
+| The search for a connected quorum ends at the quorum, and runs once per 100 ms instead of twice. | 0.3% of the time |

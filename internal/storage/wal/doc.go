@@ -4,7 +4,7 @@
 //
 // The log has one batch per sync. The file log holds the era's first batch and is replaced atomically, with a new salt
 // at each era change. log.batches holds the later batches, from the offset at which the first ends. Each era
-// overwrites it in place, so a sync changes no file metadata. It grows by up to 4 MiB at a time, and is halved after
+// overwrites it in place, so a sync changes no file metadata. It grows by up to 16 MiB at a time, and is halved after
 // several eras that used under a third of it. A running validator first appends a batch that starts with four bytes ff
 // and supersedes all earlier ones. A few rounds later it replaces log, whose first batch then has all records since.
 //

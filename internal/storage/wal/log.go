@@ -35,9 +35,9 @@ const (
 	cachedLogBytes = 64 << 10
 	// A write ends at a multiple of pageSize, because the kernel reads a page that is partly overwritten.
 	pageSize = 4096
-	// The batch file grows by up to half of its size, within these bounds.
+	// The batch file grows by up to half of its size, within these bounds. Each step rewrites the head file before a unit can leave.
 	minGrowthBytes = 8 << 10
-	maxGrowthBytes = 4 << 20
+	maxGrowthBytes = 16 << 20
 	// shrinkDelayRotations short eras after a long one leave the file's size unchanged, because its regrowth would delay rounds.
 	shrinkDelayRotations = 8
 )
@@ -88,8 +88,8 @@ type Log struct {
 	endOffset  int64
 	// firstReplayedOffset is that of the batch of Supersede, or 0 if there is none.
 	firstReplayedOffset int64
-	// liveRecords has the synced records from that batch on. It is nil if an earlier process wrote the batch, or if they exceed maxCompactedBytes.
-	liveRecords []byte
+	// liveBatches has the synced bodies from that batch on. It is nil if an earlier process wrote the batch, or if they exceed maxCompactedBytes.
+	liveBatches [][]byte
 	// rotationsUntilShrink counts down from shrinkDelayRotations.
 	rotationsUntilShrink int
 	// wasOverwritten is the result of WasOverwritten.
@@ -202,8 +202,10 @@ func (l *Log) syncBatch() error {
 // Rotate atomically and durably replaces the whole log, including unsynced
 // records, by records. It halves a batch file of which less than a third was used recently.
 func (l *Log) Rotate(records ...[]byte) error {
-	l.replaceBatch(records)
-	return l.rotateToBatch()
+	if l.replaceBatch(records); l.err != nil {
+		return l.err
+	}
+	return l.finishWrite("rotate", l.rotateToBatch(l.batch[batchHeaderSize:]))
 }
 
 func (l *Log) replaceBatch(records [][]byte) {
@@ -213,17 +215,15 @@ func (l *Log) replaceBatch(records [][]byte) {
 	}
 }
 
-// rotateToBatch makes the unsynced records the whole log.
-func (l *Log) rotateToBatch() error {
-	if l.err != nil {
-		return l.err
-	}
+// rotateToBatch makes the records of bodies the whole log.
+func (l *Log) rotateToBatch(bodies ...[]byte) error {
 	nextSalt := l.fileSystem.GenerateSalt()
 	if err := l.writeSaltStamps(nextSalt); err != nil {
-		return l.finishWrite("rotate", err)
+		return err
 	}
-	l.salt, l.firstReplayedOffset, l.liveRecords = nextSalt, 0, nil
-	l.sealBatch(l.batch, fileHeaderSize)
+	l.firstBatch = slices.Concat(append([][]byte{make([]byte, batchHeaderSize)}, bodies...)...)
+	l.salt, l.firstReplayedOffset, l.liveBatches = nextSalt, 0, nil
+	l.sealBatch(l.firstBatch, fileHeaderSize)
 	fileSize := l.recordedSize
 	switch {
 	case 3*l.endOffset >= fileSize:
@@ -233,10 +233,8 @@ func (l *Log) rotateToBatch() error {
 	default:
 		fileSize = roundUpToPage(fileSize / 2)
 	}
-	l.firstBatch = slices.Clone(l.batch)
-	l.endOffset = fileHeaderSize + int64(len(l.batch))
-	err := l.writeHeadFile(max(fileSize, l.computeFileSize(l.endOffset)))
-	return l.finishWrite("rotate", err)
+	l.endOffset = fileHeaderSize + int64(len(l.firstBatch))
+	return l.writeHeadFile(max(fileSize, l.computeFileSize(l.endOffset)))
 }
 
 // GetSize returns the size of the log's files in bytes.
@@ -270,6 +268,10 @@ func (l *Log) finishWrite(operationName string, err error) error {
 	if cap(l.batch) > maxRetainedBuffer {
 		l.batch = make([]byte, batchHeaderSize)
 	}
+	return l.recordError(operationName, err)
+}
+
+func (l *Log) recordError(operationName string, err error) error {
 	if err != nil {
 		l.err = fmt.Errorf("%s write-ahead log: %w", operationName, err)
 	}

@@ -19,38 +19,35 @@ func (l *Log) Supersede(records ...[]byte) error {
 		return l.Rotate(records...)
 	}
 	l.replaceBatch(records)
-	l.firstReplayedOffset, l.liveRecords = l.endOffset, slices.Clone(l.batch[batchHeaderSize:])
+	l.firstReplayedOffset, l.liveBatches = l.endOffset, [][]byte{slices.Clone(l.batch[batchHeaderSize:])}
 	l.batch = slices.Insert(l.batch, batchHeaderSize, binary.BigEndian.AppendUint32(nil, supersedingPrefix)...)
 	return l.syncBatch()
 }
 
-// retainBatch adds the unsynced records to liveRecords, unless Compact has nothing to do.
+// retainBatch adds the unsynced records to liveBatches, unless Compact has nothing to do.
 func (l *Log) retainBatch() {
-	if body := l.batch[batchHeaderSize:]; l.liveRecords == nil || len(l.liveRecords)+len(body) > maxCompactedBytes {
-		l.liveRecords = nil
-	} else {
-		if len(l.liveRecords)+len(body) > cap(l.liveRecords) {
-			// append would grow it by only a quarter.
-			l.liveRecords = slices.Grow(l.liveRecords, 2*len(l.liveRecords)+len(body))
-		}
-		l.liveRecords = append(l.liveRecords, body...)
+	if body := l.batch[batchHeaderSize:]; l.liveBatches == nil || l.CountCompactableBytes()+len(body) > maxCompactedBytes {
+		l.liveBatches = nil
+	} else if len(body) != 0 {
+		l.liveBatches = append(l.liveBatches, slices.Clone(body))
 	}
 }
 
 // CountCompactableBytes returns the size of the records that Compact would copy, or 0 if it would do nothing.
-func (l *Log) CountCompactableBytes() int { return len(l.liveRecords) }
+func (l *Log) CountCompactableBytes() (byteCount int) {
+	for _, body := range l.liveBatches {
+		byteCount += len(body)
+	}
+	return byteCount
+}
 
 // Compact frees the space of the records that this process has superseded, by a rotation that keeps all later ones.
 // Unsynced records stay unsynced.
 func (l *Log) Compact() error {
-	if l.liveRecords == nil || l.err != nil {
+	if l.liveBatches == nil || l.err != nil {
 		return l.err
 	}
-	unsynced := l.batch
-	l.batch = append(make([]byte, batchHeaderSize, batchHeaderSize+len(l.liveRecords)), l.liveRecords...)
-	err := l.rotateToBatch()
-	l.batch = unsynced
-	return err
+	return l.recordError("rotate", l.rotateToBatch(l.liveBatches...))
 }
 
 // findSupersedingBatch returns the offset of the valid batch of Supersede from the end offset on, or 0.
