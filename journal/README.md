@@ -40,6 +40,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The lock did not protect the data](decisions/data-lock.md)
 - [The cost of a validator on slow machines](decisions/slow-machine-cost.md)
 - [What the slow machines showed](decisions/slow-machine-results.md)
+- [One spare shard, and requests for the missing ones](decisions/shard-repair.md)
 - [Datagrams for the messages of a round](decisions/datagrams.md)
 - [The national scenario on 287 machines](decisions/national-run.md)
 - [Why the national burst collapsed](decisions/national-collapse.md)

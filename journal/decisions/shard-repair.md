@@ -44,6 +44,18 @@ So the spare copies cost nothing until they are needed, and the shard format is 
 
 ## Results
 
+A second run that switched every 2 s had the requests, 19,000/s and fast machines. There the load fits, so a cheaper round is a shorter one.
+
+| code, 1,677 rounds | mean round, ms | 90th percentile | 98th |
+| --- | ---: | ---: | ---: |
+| the full code | 118 | 162 | 246 |
+| two spare shards | 113 | 162 | 223 |
+| one (chosen), in two sets of periods | 101, 99 | 142, 146 | 177, 194 |
+
+A wait of 40% of a round before a request gave -3.6% ± 1.6. It stays at 25%, because two such waits would outlast the hedge when relays withhold.
+Sending the next leader's whole copy last gave -1.5% ± 1.6, and a third fewer groups +0.7% ± 1.6. In one whole run each, on the same fast machines, `burst` had a p50 and p99 of
+240 and 566 ms instead of 270 and 669. That build also has the [change to datagrams](datagrams.md#the-first-timeout), and three of its validators behind slow links did not vote.
+
 `bulrush-sim latency --validators 300`, one seed, in virtual ms. In the first rows, 40 relays begin to withhold together, so no leader avoids them yet.
 
 | scenario | before: round, p50, p99 | one spare shard and requests | no spare shard |
