@@ -30,3 +30,16 @@ func (f *meshFormation) recordConnection(now time.Duration, peer chain.Validator
 		f.recordProgress(now)
 	}
 }
+
+// isMeshForming also counts the connections whose notifications a busy loop has not handled yet.
+func (r *Replica) isMeshForming() bool {
+	formation := &r.startup.formation
+	if r.now >= formation.activeUntil {
+		for peer := range chain.ValidatorIndex(r.validators.Len()) {
+			if !formation.wasConnected[peer] && r.isReachable(peer) {
+				formation.recordConnection(r.now, peer)
+			}
+		}
+	}
+	return !r.hasReached(formation.activeUntil)
+}

@@ -60,7 +60,7 @@ func (r *Replica) updateSparseLinks() {
 	} else {
 		r.links.shortageAt = min(r.links.shortageAt, r.now+linkShortageDelay)
 	}
-	r.links.hasShortage = r.now >= r.links.shortageAt && (r.links.hasShortage || r.now >= r.startup.formation.activeUntil)
+	r.links.hasShortage = (r.links.hasShortage || !r.isMeshForming()) && r.now >= r.links.shortageAt
 	var shortageWeight chain.Weight
 	for index, weight := range r.validators.Weights {
 		peer := chain.ValidatorIndex(index)

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// startupQueryInterval is the time between repeats of the query to peers that have not responded.
-	startupQueryInterval = time.Second
+	// The query to peers that have not responded is repeated after startupQueryIntervalPerValidator for each
+	// validator, and at least minStartupQueryInterval. A connection loses none, so a missing response is usually late.
+	minStartupQueryInterval, startupQueryIntervalPerValidator = time.Second, 20 * time.Millisecond
 	// remainingPeersTimeout limits the wait for further responses after those of a quorum.
 	remainingPeersTimeout = 2 * time.Second
 	// connectionTimeout ends that wait earlier if the last response is this old, and every connected peer has responded.
@@ -258,7 +259,11 @@ func (r *Replica) getRemainingPeersDeadline() time.Duration {
 
 // isRepeatDue reports whether repeatAt has passed, and new connections and responses have stopped arriving.
 func (r *Replica) isRepeatDue(repeatAt time.Duration) bool {
-	return r.hasReached(max(repeatAt, r.startup.formation.activeUntil))
+	return r.hasReached(repeatAt) && !r.isMeshForming()
+}
+
+func (r *Replica) getStartupQueryInterval() time.Duration {
+	return max(minStartupQueryInterval, time.Duration(r.validators.Len())*startupQueryIntervalPerValidator)
 }
 
 func (r *Replica) repeatQueries() {
@@ -279,7 +284,7 @@ func (r *Replica) repeatQueries() {
 	}
 	r.startup.repeatAt = consensus.NoDeadline
 	if mustRepeat {
-		r.startup.repeatAt = r.now + startupQueryInterval
+		r.startup.repeatAt = r.now + r.getStartupQueryInterval()
 	}
 	r.deadline = min(r.deadline, r.startup.repeatAt)
 }

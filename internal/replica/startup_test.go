@@ -137,7 +137,7 @@ func TestStalledValidatorRepeatsItsAbstentionNotice(t *testing.T) {
 	f := newStartupFixture(t, false)
 	f.completeStartup()
 	clear(f.getHost().sent)
-	f.advanceTime(2 * startupQueryInterval)
+	f.advanceTime(2 * minStartupQueryInterval)
 	_, query, err := wire.Decode(f.config.Network, f.getHost().sent[wire.KindStartupQuery])
 	if err != nil || !query.(*wire.StartupQuery).IsAbstaining {
 		t.Errorf("the query is %+v with error %v, expected a notice", query, err)

@@ -345,8 +345,8 @@ func (m *Machine) repeatQueries(now time.Duration) {
 		}
 		m.output.Deadline = min(m.output.Deadline, time.Duration(m.timers.poll))
 	}
-	m.timers.stallQuery = max(m.timers.stallQuery, timer(m.progress.time+stallQueryDelay))
 	interval := min(max(time.Duration(len(m.reports))*time.Second/stallQueryRate, minStallQueryInterval), maxStallQueryInterval)
+	m.timers.stallQuery = max(m.timers.stallQuery, timer(m.progress.time+max(interval, minStallQueryDelay)))
 	if m.timers.stallQuery.restartIfExpired(now, interval) {
 		m.output.QueryPeerCount = len(m.reports)
 	}

@@ -10,11 +10,11 @@ const (
 	StallTimeout = 5 * time.Second
 	// reportLifetime is the time for which a report of a stall counts.
 	reportLifetime = 3 * time.Second
-	// A process without the lease queries all peers from stallQueryDelay after the last certificate on. It
-	// repeats that at stallQueryRate peers a second, within the limits of the interval.
-	stallQueryDelay                              = 500 * time.Millisecond
+	// A process without the lease queries all peers once per interval after the last certificate, but not before minStallQueryDelay.
+	// That is stallQueryRate peers a second, within the limits of the interval. The second query of a large network follows StallTimeout.
+	minStallQueryDelay                           = 500 * time.Millisecond
 	stallQueryRate                               = 100
-	minStallQueryInterval, maxStallQueryInterval = 250 * time.Millisecond, time.Second
+	minStallQueryInterval, maxStallQueryInterval = 250 * time.Millisecond, StallTimeout/2 + 100*time.Millisecond
 
 	// A holder is silent once it has signed nothing for silenceTimeout and for silenceBlockCount blocks.
 	silenceTimeout    = 2 * time.Second

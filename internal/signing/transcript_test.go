@@ -187,9 +187,9 @@ func TestQueriesFollowTheirTimers(t *testing.T) {
 		expectedPolls, expectedQueries, expectedRequests int
 	}{
 		"own lease on a growing chain": {7, NewFirstHome(), true, 0, 0, 10},
-		"own lease in a stall":         {300, NewFirstHome(), false, 0, 10, 10},
+		"own lease in a stall":         {300, NewFirstHome(), false, 0, 3, 10},
 		"own lease in a small stall":   {7, NewFirstHome(), false, 0, 38, 10},
-		"standby in a stall":           {300, Home{}, false, 30, 10, 0},
+		"standby in a stall":           {300, Home{}, false, 40, 3, 0},
 		"standby of a silent holder":   {7, Home{}, true, 40, 0, 8},
 	} {
 		network, _ := testkit.NewNetwork(slices.Repeat([]chain.Weight{1}, testCase.validatorCount), chain.GetDefaultParameters())

@@ -33,6 +33,7 @@ type Tally struct {
 	start   *chain.EraStart
 	// ordered is indexed by validator. It is nil while there are none.
 	ordered []*chain.LeaseRequest
+	weight  chain.Weight
 }
 
 // NewTally returns the tally of the era that begins at start, before its first block.
@@ -42,6 +43,9 @@ func NewTally(network *chain.Network, start *chain.EraStart) *Tally {
 
 // IsEmpty reports whether no request is ordered.
 func (t *Tally) IsEmpty() bool { return t.ordered == nil }
+
+// HasQuorum reports whether the requesters are a quorum.
+func (t *Tally) HasQuorum() bool { return t.network.Validators.IsQuorum(t.weight) }
 
 // FindRequest returns the ordered request of validator, or nil.
 func (t *Tally) FindRequest(validator chain.ValidatorIndex) *chain.LeaseRequest {
@@ -101,6 +105,7 @@ func (t *Tally) AddRequests(requests []*chain.LeaseRequest) *Tally {
 	copy(next.ordered, t.ordered)
 	for _, request := range requests {
 		next.ordered[request.Validator] = request
+		next.weight += t.network.Validators.Weights[request.Validator]
 	}
 	return &next
 }

@@ -35,3 +35,42 @@ func TestSlowlyConnectingValidatorsSendNoRelayedQueriesOrShortages(t *testing.T)
 			counts[wire.KindStartupQuery], counts[replica.KindRelayedMessage], counts[kindLinkShortage])
 	}
 }
+
+// After a power loss, the first requests of half of the validators are lost. The holders of the next era would be no quorum.
+func TestEraOfAResumptionEndsWithLeasesForAllActiveValidators(t *testing.T) {
+	t.Parallel()
+	const validatorCount, lossTime = 10, firstGrantTime + 3*time.Second
+	scenario := newLongEraScenario(validatorCount)
+	scenario.Faults = []Fault{{Kind: FaultPowerLoss, Nodes: listIndexes(0, validatorCount), Start: lossTime, Duration: time.Second}}
+	firstRequestTimes, droppedCount, grantCount := map[*node]time.Duration{}, 0, 0
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, _ *node, encoded []byte) bool {
+			if r.now < lossTime || sender.id%2 == 0 || r.decodeLeaseRequest(encoded) == nil {
+				return false
+			}
+			if firstRequestTimes[sender] == 0 {
+				firstRequestTimes[sender] = r.now
+			}
+			if r.now > firstRequestTimes[sender] {
+				return false
+			}
+			droppedCount++
+			return true
+		}
+		r.runAt(lossTime, func() {
+			nextEra := r.frontier.era + 1
+			r.runWhen(func() bool {
+				return r.nodes[0].isRunning() && r.nodes[0].replica.GetCore().GetDAG().Start.Era == nextEra
+			}, func() {
+				for _, lease := range r.nodes[0].replica.GetCore().GetDAG().Start.Leases {
+					if lease.FirstEra == nextEra {
+						grantCount++
+					}
+				}
+			})
+		})
+	}
+	if runChecked(t, scenario); droppedCount == 0 || grantCount != validatorCount {
+		t.Errorf("the era granted %d leases after %d lost requests, expected %d after some", grantCount, droppedCount, validatorCount)
+	}
+}
