@@ -68,7 +68,7 @@ func getDefaultTiming(validatorCount int) timing {
 	count := time.Duration(validatorCount)
 	return timing{
 		dialTimeout: 2 * time.Second, pendingTimeout: 8 * time.Second, handshakeTimeout: 20 * time.Second, handshakeSlotTime: 500 * time.Millisecond,
-		handshakeRate: eventRate{time.Second / 25, 200 * time.Millisecond}, urgentHandshakeRate: eventRate{time.Second / 250, 200 * time.Millisecond},
+		handshakeRate: eventRate{time.Second / 10, 500 * time.Millisecond}, urgentHandshakeRate: eventRate{time.Second / 250, 200 * time.Millisecond},
 		retryRate: eventRate{time.Second / 5, time.Second}, retryCreditTime: 2 * time.Second,
 		minBackoff: 500 * time.Millisecond, maxBackoff: 10 * time.Second, maxUrgentBackoff: time.Second,
 		secondDialerDelay: 500 * time.Millisecond, blockedBackoff: time.Minute, stableDuration: 3 * time.Second,
