@@ -54,10 +54,19 @@ func newPriorityController() *priorityController {
 	}
 	original, err := getNice(0)
 	controller := &priorityController{isEnabled: listErr == nil && err == nil && canRestoreNice(original), originalNice: original}
-	controller.startUpNiceOffset = maxStartUpNiceOffset
-	updateRole(controller, &controller.isStarting, true)
-	go controller.reserveProcessorShare()
+	controller.NoteStarting()
 	return controller
+}
+
+// NoteStarting implements node.RoleListener.
+func (p *priorityController) NoteStarting() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isEnabled && !p.isStarting {
+		p.isStarting, p.urgency, p.startUpNiceOffset = true, 0, maxStartUpNiceOffset
+		p.applyNice()
+		go p.reserveProcessorShare()
+	}
 }
 
 // reserveProcessorShare runs until the node has caught up. At the lowest priority, it would not gain on the chain on a saturated core.
@@ -136,9 +145,13 @@ func getNice(threadID int) (int, error) {
 func canRestoreNice(original int) bool {
 	result := make(chan bool)
 	go func() {
-		// The goroutine ends without unlocking, so the runtime never uses the thread again.
 		runtime.LockOSThread()
-		result <- unix.Setpriority(unix.PRIO_PROCESS, 0, original+1) == nil && unix.Setpriority(unix.PRIO_PROCESS, 0, original) == nil
+		isRestored := unix.Setpriority(unix.PRIO_PROCESS, 0, original+1) == nil && unix.Setpriority(unix.PRIO_PROCESS, 0, original) == nil
+		// Otherwise the goroutine ends without unlocking, so the runtime never uses the thread again.
+		if isRestored {
+			runtime.UnlockOSThread()
+		}
+		result <- isRestored
 	}()
 	return <-result
 }

@@ -35,11 +35,14 @@ func TestPriorityIsLoweredOnlyIfItCanBeRestored(t *testing.T) {
 	// In a bubble, the offset changes only while this goroutine sleeps.
 	synctest.Test(t, func(t *testing.T) {
 		controller := newPriorityController()
-		isLowered := hasNice(t, min(original+maxStartUpNiceOffset, maxNice))
-		if controller.NoteCaughtUp(); !isLowered || !hasNice(t, original) {
-			t.Errorf("all threads were lowered: %t; all were restored: %t", isLowered, hasNice(t, original))
+		for _, beginStart := range []func(){func() {}, controller.NoteStarting} {
+			beginStart()
+			isLowered := hasNice(t, min(original+maxStartUpNiceOffset, maxNice))
+			if controller.NoteCaughtUp(); !isLowered || !hasNice(t, original) {
+				t.Errorf("all threads were lowered: %t; all were restored: %t", isLowered, hasNice(t, original))
+			}
+			time.Sleep(2 * startUpInterval)
 		}
-		time.Sleep(2 * startUpInterval)
 	})
 }
 
@@ -65,6 +68,7 @@ func TestLeaderRunsAtAHigherPriorityDuringItsTurn(t *testing.T) {
 	if !canRestoreNice(raised) {
 		t.Skipf("the process may not set the nice value %d", raised)
 	}
+	testutil.RequireNoError(t, setProcessNice(original))
 	controller := newPriorityController()
 	controller.NoteCaughtUp()
 	for _, step := range []struct {

@@ -55,6 +55,8 @@ type Options struct {
 
 // RoleListener learns how urgent the node's work is. The loop calls it.
 type RoleListener interface {
+	// NoteStarting reports that the node opens its stores again, after a change of its role or damage to its ledger.
+	NoteStarting()
 	// NoteCaughtUp reports that the node has entered a state other than catching_up.
 	NoteCaughtUp()
 	// NoteUrgency reports a change in how soon the other validators depend on this node's next proposal.

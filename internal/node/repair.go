@@ -35,7 +35,10 @@ const (
 func Run(ctx context.Context, options Options) error {
 	var rebuildTime time.Time
 	var pendingTransfers []transfer.Transfer
-	for {
+	for isFirstRun := true; ; isFirstRun = false {
+		if !isFirstRun && options.RoleListener != nil {
+			options.RoleListener.NoteStarting()
+		}
 		err := runUntilError(ctx, options, &pendingTransfers)
 		if errors.Is(err, replica.ErrRoleChanged) && options.rebuild == nil {
 			// An order to take a lease over was for the old key.

@@ -17,6 +17,7 @@ import (
 // caughtUpListener is a RoleListener that calls itself once the node has caught up.
 type caughtUpListener func()
 
+func (caughtUpListener) NoteStarting()                 {}
 func (l caughtUpListener) NoteCaughtUp()               { l() }
 func (caughtUpListener) NoteUrgency(consensus.Urgency) {}
 

@@ -11,7 +11,9 @@ const (
 	// maxOutboundHandshakes makes dials wait for completions while this node or the network is slow.
 	maxOutboundHandshakes = 32
 	// Above these network delays, the usual and the urgent handshake rate fall in proportion.
-	congestionDelay, urgentCongestionDelay = 300 * time.Millisecond, 120 * time.Millisecond
+	usualCongestionDelay, urgentCongestionDelay = 750 * time.Millisecond, 120 * time.Millisecond
+	// A round trip above congestionDelay is checked against other validators.
+	congestionDelay = 300 * time.Millisecond
 	// promptDialTime is the longest dial, with its handshake, that shows spare capacity at both ends and between them.
 	promptDialTime = 100 * time.Millisecond
 	// retriesPerRecovery is the number of retries that a connection to a previously unreachable peer
@@ -120,7 +122,7 @@ func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 // scheduleHandshakes starts the inbound handshakes that the rates allow. It returns the
 // peers to dial, which it has marked as dialing, and the time of its next call. The caller holds m.mutex.
 func (m *Mesh) scheduleHandshakes(now time.Duration) (dials []*peer, nextTime time.Duration) {
-	queues, limit, maxDelay := m.buildHandshakeQueues(now), m.timing.handshakeRate, congestionDelay
+	queues, limit, maxDelay := m.buildHandshakeQueues(now), m.timing.handshakeRate, usualCongestionDelay
 	if m.isUrgent.Load() {
 		m.urgentUntil = now + m.timing.urgencyExtension
 	}
