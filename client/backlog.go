@@ -12,7 +12,7 @@ import (
 const (
 	// The limits of nodeWindow.size. maxWindow is below the number of open transfers that a node allows a stream.
 	minWindow, maxWindow = 32, 28000
-	// initialWindow also applies outside an overload, unless the node has had a recent timeout. In one, a node without results may be full or silent.
+	// A node may have initialWindow attempts whatever its size, except after a timeout and in an overload, in which it may be full or silent.
 	initialWindow = 4096
 	// maxWindowGrowth is the factor by which a window grows per latency.
 	maxWindowGrowth = 3

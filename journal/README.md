@@ -27,6 +27,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The testbed's checker excused too much](decisions/checker-exemptions.md)
 - [Commands and errors that broke their documentation](decisions/client-contracts.md)
 - [A client that trusts no node](decisions/client-proofs.md)
+- [The client's share of the tail](decisions/client-tail.md)
 - [The client without nonces](decisions/client-size.md)
 - [Closed inbound ports can interrupt finality](decisions/closed-inbound-ports.md)
 - [The coded broadcast format](decisions/coded-broadcast.md)
@@ -164,6 +165,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Validators that each lacked another block stalled](bugs/different-damaged-blocks.md)
 - [One node made a valid transfer end as `invalid_signature`](bugs/disproved-refusals.md)
 - [`TestLatency` crashed under the race detector](bugs/due-timers-in-synctest.md)
+- [Resends and hedges fed an overload](bugs/resends-fed-the-overload.md)
 - [Silent nodes and short timeouts defeated the client's windows](bugs/overloaded-client-windows.md)
 - [One slow clock in a bare quorum made every round longer than the last](bugs/slow-clock-in-a-bare-quorum.md)
 - [A change of a node's role dropped the transfers that it had accepted](bugs/role-change-dropped-the-pool.md)
