@@ -118,6 +118,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Proofs for chains of any length](decisions/tip-pages.md)
 - [The cost of a transfer at full load](decisions/transfer-cost.md)
 - [Two freshness mechanisms instead of seven](decisions/two-freshness-mechanisms.md)
+- [A validator's time in user mode](decisions/user-time.md)
 - [The vectorized Ed25519 verifier](decisions/vector-verifier.md)
 - [Charging peers for CPU time](decisions/work-budget.md)
 - [Requests for old payloads made the loop wait for the disk](decisions/work-on-the-loop.md)
