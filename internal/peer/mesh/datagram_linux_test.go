@@ -6,9 +6,11 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/bulrush-network/bulrush/internal/peer/rawsocket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -71,6 +73,19 @@ func TestOnlyMessagesThatFitTakeAConfirmedDatagramPath(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWaitingReaderRetainsNoDatagram(t *testing.T) {
+	t.Parallel()
+	meshes := newFixture(t, 2).startValidators(disableProbes)
+	link, socket := confirmDatagramPath(t, meshes[0], meshes[1])
+	testutil.WaitUntil(t, testTimeout, "the probes have ended", func() bool { return getReceivedSequence(meshes[1], 0) == 2 })
+	socket.sendDatagram(link, meshes[0].getTime(), [][]byte{make([]byte, 100)})
+	received := weak.Make(&receiveData(t, meshes[1].Live).Data[0])
+	testutil.WaitUntil(t, testTimeout, "the received datagram is collected", func() bool {
+		runtime.GC()
+		return received.Value() == nil
+	})
 }
 
 func TestDatagramSocketOpensOnceItsPortIsFree(t *testing.T) {

@@ -106,7 +106,8 @@ func (m *Mesh) readDatagrams(link *connection, socket *datagramSocket) error {
 		content, openErr = socket.openDatagram(m.getTime(), buffer[:max(size, 0)])
 		return true
 	}
-	for {
+	// Nor does it retain its last content, which would add up to a datagram per peer to the live heap.
+	for ; ; content = nil {
 		if err := errors.Join(socket.rawConn.Read(readDatagram), openErr); err != nil {
 			return err
 		}
