@@ -21,6 +21,8 @@ const (
 	irregularTimeout = 5 * time.Second
 	// earlyLead is the time from the end of the run to the expiry of a transfer that is not valid yet.
 	earlyLead = 24 * time.Hour
+	// maxQueuedTransfers limits the signed transfers that wait for one client.
+	maxQueuedTransfers = 1 << 14
 )
 
 // submitFunction has the contract of client.Client.SubmitAsync.
@@ -49,10 +51,42 @@ func newGenerator(run *record.Run, submit submitFunction, getBlockTime func() ti
 	}
 }
 
+// queuedTransfer is the signed submission at index of the workload.
+type queuedTransfer struct {
+	index  int
+	signed *transfer.Transfer
+}
+
+// startQueues starts one goroutine per client instance. A client holds its mutex while it verifies the results of a
+// block, and a signer that waited for it would delay the transfers of all others. stopQueues waits for the goroutines.
+func (g *generator) startQueues(ctx context.Context) (queues []chan queuedTransfer, stopQueues func()) {
+	var senders sync.WaitGroup
+	for range g.Plan.Clients.Instances {
+		queue := make(chan queuedTransfer, maxQueuedTransfers)
+		queues = append(queues, queue)
+		senders.Go(func() {
+			for queued := range queue {
+				if ctx.Err() == nil {
+					g.pending.Add(1)
+					g.sendTransfer(queued.index, queued.signed)
+				}
+			}
+		})
+	}
+	return queues, func() {
+		for _, queue := range queues {
+			close(queue)
+		}
+		senders.Wait()
+	}
+}
+
 // sendAll signs and submits each submission of clientIndex when it is due.
 func (g *generator) sendAll(ctx context.Context, clientIndex int) {
 	ctx, cancel := context.WithDeadline(ctx, g.Start.Add(g.Plan.Duration+workload.SendGrace))
 	defer cancel()
+	queues, stopQueues := g.startQueues(ctx)
+	defer stopQueues()
 	traffic.SendOpenLoop(ctx, g.Start, g.Workload.Len(), g.Workload.GetTime, func(first, end int) {
 		indexes, batch, blockTime := make([]int, 0, end-first), make([]workload.SignedSubmission, 0, end-first), g.getBlockTime()
 		for index := first; index < end; index++ {
@@ -68,10 +102,10 @@ func (g *generator) sendAll(ctx context.Context, clientIndex int) {
 			g.firstExpiries[original].CompareAndSwap(0, g.chooseExpiry(submission, blockTime))
 			indexes, batch = append(indexes, index), append(batch, g.buildSubmission(original, submission, g.firstExpiries[original].Load()))
 		}
-		g.pending.Add(len(batch))
 		g.Book.SignTransfers(g.Network.ChainID, batch)
 		for position, index := range indexes {
-			g.sendTransfer(index, &batch[position].Transfer)
+			signed := &batch[position].Transfer
+			queues[selectInstance(signed.Sender, len(queues))] <- queuedTransfer{index, signed}
 		}
 	})
 }

@@ -55,10 +55,14 @@ func newSubmitter(run *record.Run, clientIndex int) (*submitter, error) {
 	return s, err
 }
 
+func selectInstance(sender client.Address, instanceCount int) int {
+	return int(sender[0]) % instanceCount
+}
+
 // submitTransfer is a submitFunction.
 func (s *submitter) submitTransfer(signed client.Transfer, options client.SubmitOptions, deliver func(client.Result)) {
 	if s.settings.Entry == scenario.EntryFailover {
-		s.clients[int(signed.Sender[0])%len(s.clients)].SubmitAsync(signed, options, deliver)
+		s.clients[selectInstance(signed.Sender, len(s.clients))].SubmitAsync(signed, options, deliver)
 		return
 	}
 	deadline := time.Now().Add(options.Timeout)
