@@ -9,6 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
 // retryDelay is the hint for a retry at this node: about the round of a full block.
@@ -26,6 +27,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 	decisions := s.pool.Admit(mempool.Submission{
 		Transfers: request.Transfers, HasHexRecipient: request.HasHexRecipient, ConnectionID: request.ConnectionID,
 		RefusalReason: cmp.Or(unavailableReason, current.refusalReason),
+		OnWait:        quota.GetTask(ctx).ExcludeWait,
 		OnQueued: func(index int, id chain.Hash) {
 			if unavailableReason != "" {
 				results = append(results, buildAttemptResult(index, id, api.StatusUnknown, unavailableReason))

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
@@ -52,6 +53,8 @@ type Submission struct {
 	// OnQueued, if set, is called once for each transfer with VerdictQueued. It runs
 	// under the pool's lock, so it precedes the transfer's Removal.
 	OnQueued func(index int, id chain.Hash)
+	// OnWait, if set, gets the duration of each wait for the pool's lock.
+	OnWait func(time.Duration)
 }
 
 // Admit checks the transfers, queues those that pass and returns one decision for each. A transfer that the
@@ -138,11 +141,21 @@ func (a *admission) refuseUndecided(reason api.Reason) {
 	}
 }
 
+func (a *admission) lockPool() {
+	if a.pool.mutex.TryLock() {
+		return
+	}
+	start := time.Now()
+	if a.pool.mutex.Lock(); a.OnWait != nil {
+		a.OnWait(time.Since(start))
+	}
+}
+
 // decideAll decides every transfer that it can and returns the number of the others.
 func (a *admission) decideAll() (undecidedCount int) {
 	pool := a.pool
 	// An entry that is inserted on the basis of an older state would miss its Removal.
-	for pool.mutex.Lock(); pool.executedHeight > a.state.Height; pool.mutex.Lock() {
+	for a.lockPool(); pool.executedHeight > a.state.Height; a.lockPool() {
 		pool.mutex.Unlock()
 		a.readLedger()
 	}

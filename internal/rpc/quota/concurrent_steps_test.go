@@ -28,3 +28,21 @@ func TestPaymentStepsThatWaitTogetherAreChargedForTheProcessorsOnly(t *testing.T
 		}
 	})
 }
+
+func TestStepIsNotChargedForAnExcludedWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stepTime, waitTime = 10 * time.Millisecond, 7 * time.Millisecond
+		scheduler := NewScheduler(50, 2)
+		task := scheduler.NewTask(t.Context(), Client{}, ClassPayment)
+		task.ExcludeWait(time.Hour)
+		if err := task.BeginStep(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(stepTime)
+		task.ExcludeWait(waitTime)
+		task.EndStep()
+		if charged := scheduler.GetStats(ClassPayment).ChargedTime; charged != stepTime-waitTime {
+			t.Errorf("the step was charged %v, expected %v", charged, stepTime-waitTime)
+		}
+	})
+}

@@ -226,7 +226,7 @@ func (s *Scheduler) chargeTask(task *Task, now, cost time.Duration, slotCount in
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if runningCount := queue.slotCount - queue.freeSlotCount; task.class == ClassPayment && slotCount != 0 && s.processorCount > 1 && runningCount > s.processorCount {
-		// Submissions wait together while the loop holds the pool's lock, and at most processorCount of them compute.
+		// Submissions wait together while consensus uses the processors, and at most processorCount of them compute.
 		cost = cost * time.Duration(s.processorCount) / time.Duration(runningCount)
 		classCost = cost
 	}

@@ -65,6 +65,13 @@ func (t *Task) GetWaitTime() time.Duration {
 	return t.waitTime
 }
 
+// ExcludeWait removes wait from the charge of the current step, which has spent it blocked on a mutex.
+func (t *Task) ExcludeWait(wait time.Duration) {
+	if t != nil && t.isRunning {
+		t.stepStartTime += wait
+	}
+}
+
 // EndStep charges the current step, if any, and frees its slot.
 func (t *Task) EndStep() {
 	if t == nil || !t.isRunning {

@@ -91,6 +91,28 @@ func TestGeneratorSendsItsWholeScheduleInVirtualTime(t *testing.T) {
 	})
 }
 
+func TestBlockedClientDelaysNoOtherInstance(t *testing.T) {
+	run := recordtest.NewRun(t, "{duration: 20s, warm_up: 0s, groups: [{name: honest, count: 4}], accounts: {count: 1000}, load: {rate: 50}, clients: {instances: 2}}")
+	synctest.Test(t, func(t *testing.T) {
+		run.Start = time.Now()
+		generator := newGenerator(run, func(signed client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
+			if selectInstance(signed.Sender, 2) == 0 {
+				time.Sleep(time.Until(run.Start.Add(run.Plan.Duration)))
+			}
+			deliver(client.Result{Status: client.StatusFinal})
+		}, getBlockTime)
+		generator.sendAll(t.Context(), 0)
+		var maxLagMillis [2]uint32
+		for index, result := range generator.results {
+			instance := selectInstance(run.Book.BuildTransfer(run.Workload.GetSubmission(index), result.ExpiresAt).Sender, 2)
+			maxLagMillis[instance] = max(maxLagMillis[instance], result.SendMillis)
+		}
+		if maxLagMillis[0] < 10_000 || maxLagMillis[1] > 1 {
+			t.Errorf("the send lags are up to %v ms, expected over 10,000 at the blocked client and at most 1 at the other", maxLagMillis)
+		}
+	})
+}
+
 func TestRefusedTransferIsAbandoned(t *testing.T) {
 	run := newOverdueRun(t, "{on_refusal: abandon}")
 	generator := newGenerator(run, func(signed client.Transfer, options client.SubmitOptions, deliver func(client.Result)) {
