@@ -49,4 +49,5 @@ A trace of each validator's round showed a proposal that moved one hop per 250 m
 | Entries move on at once while the validator reports a quorum | 64 | 6.4 s | 12.3 s |
 | **Both** | 128 | 5.4 s | 10.0 s |
 
+`TestLineFetchesPayloadsWithoutWaitingForShards` fails without the first change. The second has no test of its own, since the waits of single seeds overlap.
 A block still takes about 0.8 s there. A witness step crosses the line twice more than the timeouts expect, so backup leaders propose beside the first.

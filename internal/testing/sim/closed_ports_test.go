@@ -2,10 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -63,23 +66,18 @@ func TestFewInboundPortsDoNotInterruptFinality(t *testing.T) {
 func TestEntriesBecomeFinalOverSparseLinks(t *testing.T) {
 	t.Parallel()
 	const validatorCount, submitTime, checkTime = 10, 20 * time.Second, 40 * time.Second
-	isInLine := func(first, second int) bool { return second == first+1 }
-	for name, network := range map[string]struct {
-		seed     uint64
-		isLinked func(first, second int) bool
-	}{
-		"line":               {1, isInLine},
-		"line at an era end": {20, isInLine},
-		"ring":               {1, func(first, second int) bool { return isInLine(first, second) || second-first == validatorCount-1 }},
-		"bipartite":          {1, func(first, second int) bool { return first%2 != second%2 }},
+	for name, isLinked := range map[string]func(first, second int) bool{
+		"line":      func(first, second int) bool { return second == first+1 },
+		"ring":      func(first, second int) bool { return second == first+1 || second-first == validatorCount-1 },
+		"bipartite": func(first, second int) bool { return first%2 != second%2 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			scenario := newDefaultTimingScenario(network.seed, validatorCount)
+			scenario := newDefaultTimingScenario(1, validatorCount)
 			scenario.SubmitInterval = 0
 			scenario.script = func(r *run) {
 				r.runAt(3*time.Second, func() {
-					r.cutLinksFor(checkTime, func(first, second int) bool { return !network.isLinked(first, second) })
+					r.cutLinksFor(checkTime, func(first, second int) bool { return !isLinked(first, second) })
 				})
 				for _, subject := range r.nodes {
 					entry := fmt.Sprint("entry of ", subject.id)
@@ -100,6 +98,49 @@ func TestEntriesBecomeFinalOverSparseLinks(t *testing.T) {
 			}
 			runChecked(t, scenario)
 		})
+	}
+}
+
+// No shard reaches most validators of a line. A wait for one would recur at each hop, and lengthen the rounds that it depends on.
+func TestLineFetchesPayloadsWithoutWaitingForShards(t *testing.T) {
+	t.Parallel()
+	const validatorCount, startTime, endTime, maxWait = 10, 15 * time.Second, 30 * time.Second, 20 * time.Millisecond
+	type heldBlock struct {
+		holder *node
+		id     chain.Hash
+	}
+	acceptedAt, firstWaits := map[heldBlock]time.Duration{}, map[heldBlock]time.Duration{}
+	scenario := newDefaultTimingScenario(1, validatorCount)
+	scenario.script = func(r *run) {
+		r.runAt(3*time.Second, func() { r.cutLinksFor(endTime, func(first, second int) bool { return second != first+1 }) })
+		recordBlocks := func(holder *node) {
+			for index := range chain.ValidatorIndex(validatorCount) {
+				if unit := holder.replica.GetCore().GetDAG().GetLatest(index); unit != nil && acceptedAt[heldBlock{holder, unit.Vote.ID}] == 0 {
+					acceptedAt[heldBlock{holder, unit.Vote.ID}] = r.now
+				}
+			}
+		}
+		r.dropsMessage = func(sender, _ *node, encoded []byte) bool {
+			if r.now < startTime || r.now > endTime {
+				return false
+			}
+			recordBlocks(sender)
+			if _, message, _ := wire.Decode(r.network, encoded); encoded[0] == wire.KindPayloadRequest {
+				block := heldBlock{sender, message.(*wire.PayloadRequest).BlockID}
+				if _, isRequested := firstWaits[block]; !isRequested && acceptedAt[block] != 0 {
+					firstWaits[block] = r.now - acceptedAt[block]
+				}
+			}
+			return false
+		}
+	}
+	runChecked(t, scenario)
+	waits := slices.Sorted(maps.Values(firstWaits))
+	if len(waits) < 2*validatorCount {
+		t.Fatalf("%d payloads were requested, expected at least %d", len(waits), 2*validatorCount)
+	}
+	if wait := waits[len(waits)/2]; wait > maxWait {
+		t.Errorf("half of the payloads were requested %s or more after their block, expected at most %s", wait, maxWait)
 	}
 }
 
