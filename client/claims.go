@@ -199,7 +199,7 @@ func (s *submitter) subscribeToProofs() {
 	for _, source := range s.client.nodes.nodes {
 		if !source.isSubscribed.Swap(true) {
 			go func() {
-				if err := s.receiveProofs(source); errors.Is(err, ErrInvalid) {
+				if err := s.receiveProofs(source); errors.Is(err, ErrInvalid) && !errors.Is(err, errNoCertificate) {
 					s.client.nodes.recordInvalidResponse(source)
 				}
 				_ = waitForDuration(s.client.lifetime, subscriptionInterval) // After the end of the client, no call follows.
