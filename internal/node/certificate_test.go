@@ -10,7 +10,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
@@ -28,7 +27,7 @@ func writeKeyPair(t *testing.T, certificatePath, keyPath string, serialNumber in
 }
 
 func TestAPIFollowsARenewedCertificate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		opened := &home.Home{Directory: t.TempDir()}
 		opened.Config.API.TLSCertificateFile, opened.Config.API.TLSKeyFile = "certificate.pem", "key.pem"
 		writeKeyPair(t, opened.GetPath("certificate.pem"), opened.GetPath("key.pem"), 1)

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -109,7 +108,7 @@ func requireHealthyResponse(t *testing.T, connection net.Conn) {
 }
 
 func TestMetricsListenerKeepsBusyConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		connections := startMetricsInBubble(t, 8, nil)
 		for _, connection := range slices.Repeat(connections, 100) {
 			requireHealthyResponse(t, connection)
@@ -119,7 +118,7 @@ func TestMetricsListenerKeepsBusyConnections(t *testing.T) {
 
 func TestPreemptedProbeDoesNotDelayTheNext(t *testing.T) {
 	const preemptionTime = time.Second
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		preemptOnce := sync.OnceFunc(func() { time.Sleep(preemptionTime) })
 		connections := startMetricsInBubble(t, 2, func(http.ResponseWriter, *http.Request) { preemptOnce() })
 		startTime := time.Now()

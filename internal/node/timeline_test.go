@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func requestTimeline(profiler *stageProfiler, seconds string) *httptest.ResponseRecorder {
@@ -18,7 +19,7 @@ func requestTimeline(profiler *stageProfiler, seconds string) *httptest.Response
 }
 
 func TestTimelineHasOnlyTheEventsDuringItsRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		start := time.Now()
 		profiler := newStageProfiler(func() time.Duration { return time.Since(start) })
 		profiler.Mark(replica.MilestoneProposed, 1, 1, 1)

@@ -14,7 +14,7 @@ import (
 )
 
 func TestFreshReadNeedsOnlyItsConfirmation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		node := newTestNode(t, false)
 		node.config.OnPendingRead = func() {}
 		startWait := func() <-chan error {
@@ -57,7 +57,7 @@ func TestSlowBacklogDoesNotEndTheWaitForNewBlocks(t *testing.T) {
 }
 
 func TestConfirmationDoesNotCoverALaterRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		node, errs := newTestNode(t, false), make(chan error, 2)
 		node.config.OnPendingRead = func() {}
 		for range 2 {
@@ -77,7 +77,7 @@ func TestConfirmationDoesNotCoverALaterRead(t *testing.T) {
 
 // checkReadAfterPartition delivers the backlog of a partition of 1 s with one block per blockInterval.
 func checkReadAfterPartition(t *testing.T, blockInterval time.Duration) (heightErr error) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const backlogCount = 10
 		node := newTestNode(t, false)
 		node.config.OnPendingRead = func() {}

@@ -17,6 +17,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // waitObserver calls onWait when a request begins to wait.
@@ -31,7 +32,7 @@ func (w waitObserver) Done() <-chan struct{} {
 }
 
 func TestHistoryEndsAtDamageThatTheIndexFindsDuringTheRequest(t *testing.T) {
-	synctest.Test(t, checkHistoryEndsAtDamage)
+	testutil.RunInBubble(t, checkHistoryEndsAtDamage)
 }
 
 func checkHistoryEndsAtDamage(t *testing.T) {

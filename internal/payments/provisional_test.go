@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // speculateTransfers plays the replica for a block that is not final.
@@ -91,7 +92,7 @@ func TestEarlyProofChangesNoReadAndEndsWithARestart(t *testing.T) {
 }
 
 func TestSubscribersGetOnlyCollectedProofs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		node := newStartedNode(t)
 		_, signers := testkit.NewNetwork(node.network.Validators.Weights, node.network.Parameters)
 		publishProof := func(isCollected bool) chain.Height {

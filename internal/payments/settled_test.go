@@ -14,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestExpiryWaitsForTheNetworkThresholdAndTheRequestedOne(t *testing.T) {
@@ -69,7 +70,7 @@ func (n *testNode) forgetExpiry() {
 }
 
 func TestOldTransferGetsItsResultInEveryState(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		node := newStartedNode(t)
 		final, expired := node.appendPayments(1)[0], pooltest.NewTransfer(1, 3, 5, 0)
 		node.forgetExpiry()
@@ -84,7 +85,7 @@ func TestOldTransferGetsItsResultInEveryState(t *testing.T) {
 }
 
 func TestTransferOfAMissingBlockIsNeverCalledExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		node := newTestNode(t, false)
 		sent := node.appendPayments(5)
 		node.damageBlock(3)
@@ -119,7 +120,7 @@ func TestStartRemovesTheFilesOfNonces(t *testing.T) {
 
 // A client resends the transfers of a node that has fallen behind. Other nodes have ordered them, in more blocks than their cache holds.
 func TestResendLoadsEachBlockOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const blockCount, blockSize, resentPerBlock = 4, cacheCapacity / 2, 16
 		node := newStartedNode(t)
 		var resent []transfer.Transfer

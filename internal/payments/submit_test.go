@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -118,7 +117,7 @@ func TestNodeWithADamagedLedgerDoesNotRefuseAPaidTransfer(t *testing.T) {
 
 // In virtual time, the rebuild of the index cannot exceed briefTimeout.
 func TestFinalTransferIsResubmittedAfterRestarts(t *testing.T) {
-	synctest.Test(t, checkResubmissionAfterRestarts)
+	testutil.RunInBubble(t, checkResubmissionAfterRestarts)
 }
 
 func checkResubmissionAfterRestarts(t *testing.T) {
@@ -180,7 +179,7 @@ func TestWaitersAreBounded(t *testing.T) {
 
 // TestConcurrentClients races resubmissions, expiries and timeouts against
 // execution, and compares every result with the finalized order.
-func TestConcurrentClients(t *testing.T) { synctest.Test(t, checkConcurrentClients) }
+func TestConcurrentClients(t *testing.T) { testutil.RunInBubble(t, checkConcurrentClients) }
 
 func checkConcurrentClients(t *testing.T) {
 	const clientCount, requestCount, requestSize, senderCount = 8, 60, 16, 20

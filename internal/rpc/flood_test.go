@@ -59,7 +59,7 @@ func TestFloodsArePacedAndAnotherAddressIsServed(t *testing.T) {
 	} {
 		for _, certificates := range [][]tls.Certificate{nil, getTestCertificates()} {
 			t.Run(fmt.Sprintf("%s/TLS=%t", name, certificates != nil), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				testutil.RunInBubble(t, func(t *testing.T) {
 					dialFrom := startPipeServer(t, rpc.Config{Backend: ledger, Network: ledger.Network}, certificates)
 					data := buildUnreadRequests(0, "")
 					for index := range uint32(unitsPerHost) {
@@ -93,7 +93,7 @@ func TestFloodsArePacedAndAnotherAddressIsServed(t *testing.T) {
 
 func TestServedCallsDoNotUseTheReadBudget(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		connection := startPipeServer(t, rpc.Config{Backend: ledger, Network: ledger.Network}, nil)(1)
 		httpClient := newSingleConnectionClient(t, connection, true)
 		start := time.Now()
@@ -112,7 +112,7 @@ func TestServedCallsDoNotUseTheReadBudget(t *testing.T) {
 func TestHandlersThatOutliveTheirCallsAreBounded(t *testing.T) {
 	const maxCalls, expectedCount = 8, 2*8 + 2048
 	ledger := rpctest.NewChain(t, "test")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		var blockedCount atomic.Int64
 		handler, err := rpc.NewHandler(rpc.Config{
 			Backend: ledger, Network: ledger.Network, Limits: rpc.Limits{MaxCalls: maxCalls},
@@ -139,7 +139,7 @@ func TestHandlersThatOutliveTheirCallsAreBounded(t *testing.T) {
 
 func TestPlainRequestToTLSListenerGetsAnExplanation(t *testing.T) {
 	ledger, certificates := rpctest.NewChain(t, "test"), getTestCertificates()
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		connection := startPipeServer(t, rpc.Config{Backend: ledger, Network: ledger.Network}, certificates)(1).(*tls.Conn).NetConn()
 		_, err := io.WriteString(connection, "GET / HTTP/1.0\r\n\r\n")
 		testutil.RequireNoError(t, err)
@@ -152,7 +152,7 @@ func TestPlainRequestToTLSListenerGetsAnExplanation(t *testing.T) {
 func TestLimitConnectionFloodDelaysNewConnections(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	var delay time.Duration
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
 		testutil.RequireNoError(t, err)
 		server, listener := handler.NewServer(handler, nil), make(testutil.PipeListener, 4096)
@@ -178,7 +178,7 @@ func TestLimitConnectionFloodDelaysNewConnections(t *testing.T) {
 func TestFloodOfPendingCallsEvictsNoStartedCall(t *testing.T) {
 	const maxCalls = 512
 	ledger := rpctest.NewChain(t, "test")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		var startedCount, canceledCount, finishedCount atomic.Int64
 		handler, err := rpc.NewHandler(rpc.Config{
 			Backend: ledger, Network: ledger.Network, Limits: rpc.Limits{MaxCalls: maxCalls}, Scheduler: quota.NewScheduler(50, 1),

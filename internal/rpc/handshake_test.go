@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc"
@@ -32,7 +31,7 @@ func TestConnectionBurstDoesNotDelayAnotherAddress(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
 	ledger := rpctest.NewChain(t, "test")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
 		testutil.RequireNoError(t, err)
 		server := handler.NewServer(handler, &tls.Config{Certificates: certificateSource.TLS.Certificates, SessionTicketsDisabled: true})
@@ -65,7 +64,7 @@ func TestConnectionBurstDoesNotDelayAnotherAddress(t *testing.T) {
 
 func TestIdleConnectionIsClosed(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
 		testutil.RequireNoError(t, err)
 		server, listener := handler.NewServer(handler, nil), make(testutil.PipeListener)

@@ -73,7 +73,7 @@ func TestUnreadSmallResponsesCountAsOpenCalls(t *testing.T) {
 // Outside a bubble, a stopped timer can stay in its processor's heap and retain the connection too.
 func TestConnectionThatClosesWithAnOpenCallIsFreed(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		handler, err := rpc.NewHandler(rpc.Config{Backend: ledger, Network: ledger.Network})
 		testutil.RequireNoError(t, err)
 		server, listener := handler.NewServer(handler, nil), make(testutil.PipeListener)
@@ -128,7 +128,7 @@ func (r slowRecorder) Write(data []byte) (int, error) {
 }
 
 func TestSteadyReaderOutlastsTheWriteTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		ledger := rpctest.NewChain(t, "test")
 		ledger.Order(ledger.SignTransfer(0, 0, 1))
 		handler, err := rpc.NewHandler(rpc.Config{Backend: largeBackend{ledger}, Network: ledger.Network})

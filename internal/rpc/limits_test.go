@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -207,7 +206,7 @@ func TestResultMessageIsOneWrite(t *testing.T) {
 func TestBadBodiesGetShortErrors(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	for contentLength, expectedText := range map[int]string{100: "did not arrive within 1s", 13 << 20: "HTTP/1.1 413"} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			_, response := servePartialSubmission(t, ledger, time.Second, contentLength)
 			expectContains(t, response, "resource_exhausted", expectedText)
 		})

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc"
@@ -82,7 +81,7 @@ func TestFloodFromManyAddressesDoesNotDelayLargePayments(t *testing.T) {
 	flood := append(buildUnreadRequests(0, ""), bytes.Repeat(frame, 30_000)...)
 	for _, isHTTP2 := range []bool{false, true} {
 		t.Run(fmt.Sprintf("HTTP2=%t", isHTTP2), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunInBubble(t, func(t *testing.T) {
 				t.Cleanup(waitForServerTimers)
 				dialFrom := startPipeServer(t, rpc.Config{Backend: ledger, Network: ledger.Network}, nil)
 				var finishedCount atomic.Int64
@@ -115,7 +114,7 @@ func TestStatusLoadWithinTheRateLimitDoesNotBlockPayments(t *testing.T) {
 	// The budget of class status is 50 ms a second, and a call is charged about 70 µs.
 	for callsPerSecond, isOverload := range map[int]bool{600: false, 2000: true} {
 		t.Run(fmt.Sprint(callsPerSecond), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testutil.RunInBubble(t, func(t *testing.T) {
 				t.Cleanup(waitForServerTimers)
 				dialFrom := startPipeServer(t, rpc.Config{Backend: ledger, Network: ledger.Network}, nil)
 				httpClient := newSingleConnectionClient(t, dialFrom(1), true)
@@ -143,7 +142,7 @@ func TestStatusLoadWithinTheRateLimitDoesNotBlockPayments(t *testing.T) {
 
 func TestTinyChunksArePaced(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		connection, start := startPipeServer(t, rpc.Config{Backend: ledger, Network: ledger.Network}, nil)(1), time.Now()
 		_, err := io.WriteString(connection, "POST "+rpc.PathPrefix+"Submit HTTP/1.1\r\nHost: node\r\nContent-Type: application/proto\r\n"+
 			"Transfer-Encoding: chunked\r\n\r\n"+strings.Repeat("1\r\nx\r\n", 1_000_000))
@@ -161,7 +160,7 @@ func TestLimitFloodBeyondBothBudgetsDelaysNewConnections(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	flood := append(buildUnreadRequests(0, ""), bytes.Repeat(appendFrame(nil, frameUnknown, 0, 0, strings.Repeat("x", 255)), 40)...)
 	failureCount := 0
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		t.Cleanup(waitForServerTimers)
 		// A pipe does not report a disconnect to a waiting reader, so the default limit would evict submitter.
 		dialFrom := startPipeServer(t, rpc.Config{Backend: ledger, Network: ledger.Network, Limits: rpc.Limits{MaxConnections: 10_000}}, nil)

@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -223,7 +222,7 @@ func TestLimits(t *testing.T) {
 		return stats.EvictedCount+stats.RefusedCount > 0 && stats.Usage <= 2
 	})
 
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		handler, _ := servePartialSubmission(t, ledger, 20*time.Millisecond, 100)
 		if stats := handler.GetStats(); stats.SlowClientsDropped != 1 || stats.OpenCalls.Usage != 0 || stats.RequestBytes.Usage != 0 {
 			t.Errorf("stats are %+v, expected one dropped client, no open call and no request bytes", stats)

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc"
@@ -26,7 +25,7 @@ func (costlyBackend) Submit(_ context.Context, _ *api.SubmitRequest, deliver fun
 
 func TestStreamBeyondTheCPUBudgetIsToldOfTheOverload(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const messageCount, minBurstCount = 40, 5
 		dialFrom, httpClient := startPipeServer(t, rpc.Config{Backend: costlyBackend{ledger}, Network: ledger.Network}, nil), newHTTP2Client(t)
 		httpClient.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return dialFrom(1), nil }

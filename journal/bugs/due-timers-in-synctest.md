@@ -9,4 +9,7 @@ A test with 8 goroutines that call `Reset(0)` in a loop crashed in 5 of 5 runs, 
 **Fix.** No code that runs in a bubble starts a timer with a delay under 1 ns: the client's route, timeout and retry timers, and the ledger's pacer.
 The bubble's root goroutine then runs them one at a time.
 
+**It recurred** as `CHECK failed: slot_locked`. A `select` also runs a channel's timer on its own thread, if that became due while nobody waited for it, and no code can avoid that.
+Under the race detector, bubbles now have one processor: through `testutil.RunInBubble`, and through `TestMain` in `client`. The detector follows happens-before edges, so it still finds races there.
+
 **Test.** `TestTimerDelayIsPositive`. **Cost.** None.

@@ -112,7 +112,7 @@ func TestRestoreFetchesOnlyTheChangedAccounts(t *testing.T) {
 }
 
 func TestFlushIsSpreadOverBlocksAndEndsBeforeItsRootIsDue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const interval, maxPercentPerBlock = 128, 8
 		l := openLargeLedger(t, 50_000, interval)
 		executeUniformBlocks(t, l, interval+1, 5)

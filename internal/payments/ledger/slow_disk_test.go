@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/storage"
@@ -34,10 +33,9 @@ func (f slowSyncFile) Sync() error {
 
 // An archive executes every block that it has missed, and so waits for every snapshot to become durable.
 func TestKnownIssueSnapshotSyncsLimitTheCatchUpOfAnArchive(t *testing.T) {
-	t.Parallel()
 	const blockCount, minRound = 128, 25 * time.Millisecond
 	var duration time.Duration
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		config := newTestConfig()
 		config.FS, config.IsArchive, config.Network.Parameters.SnapshotInterval = slowSyncFS{config.FS}, true, 4
 		start := time.Now()

@@ -6,7 +6,6 @@ import (
 	"io"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -27,7 +26,7 @@ func startPipeReader(ctx context.Context, mesh *Mesh, sender *peer, goroutines *
 func TestWithheldLastBytesDoNotBlockAnHonestValidator(t *testing.T) {
 	const hostileCount, hostileBytes, period = 40, 420 << 10, 2700 * time.Millisecond
 	config := newUnboundFixture(t, hostileCount+2).buildConfig(0)
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		mesh, err := New(config)
 		testutil.RequireNoError(t, err)
 		var goroutines sync.WaitGroup

@@ -3,13 +3,14 @@ package mesh
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestFortyStalledPeersCannotKeepOutAUsualProposal(t *testing.T) {
 	const hostileCount, usualProposalBytes, fullProposalBytes = 40, 200 << 10, 660 << 10
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		pool := newMemoryPool(liveMemoryCapacity)
 		tryReserve := func(size int) bool {
 			link := new(connection)
@@ -31,7 +32,7 @@ func TestFortyStalledPeersCannotKeepOutAUsualProposal(t *testing.T) {
 // Stalled messages fill the pool beside an honest one, which is over twice as large as the next hostile message.
 func TestSmallMessageDoesNotEvictAPromptLargeOneBesideStalledOnes(t *testing.T) {
 	const fillerCount, fillerBytes, smallBytes = 34, 455 << 10, 228 << 10
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		for _, ownOverdueTime := range []time.Duration{0, time.Minute} {
 			pool := newMemoryPool(liveMemoryCapacity)
 			newLink := func(overdueTime time.Duration) *connection {
@@ -62,7 +63,7 @@ func TestEvictedLargeMessageClosesItsConnectionOnlyIfItBecomesStale(t *testing.T
 		isCompleted bool
 	}{{0, true}, {0, false}, {time.Second, true}, {time.Second, false}} {
 		age, isCompleted := test.age, test.isCompleted
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			pool := newMemoryPool(liveMemoryCapacity)
 			victim := &connection{peer: new(peer)}
 			victim.ctx, victim.cancel = context.WithCancelCause(t.Context())

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -19,7 +18,7 @@ func TestLargeMessagesOfObserversDoNotDelayAnotherObserver(t *testing.T) {
 	config := newFixture(t, 1).buildConfig(0)
 	config.MaxObservers = slotCount
 	for _, hostileCount := range []int{3, slotCount - 1} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			mesh, err := New(config)
 			testutil.RequireNoError(t, err)
 			var hostileBytes atomic.Int64

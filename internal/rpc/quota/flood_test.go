@@ -16,7 +16,7 @@ import (
 )
 
 func TestTasksWithoutAStepLeaveNoDeficit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		scheduler := NewScheduler(50, 1)
 		for range 1000 {
 			scheduler.NewTask(t.Context(), makeClient(1), ClassPayment).ChargeTime(10 * time.Millisecond)
@@ -30,7 +30,7 @@ func TestTasksWithoutAStepLeaveNoDeficit(t *testing.T) {
 }
 
 func TestManyNewClientsDoNotStarveAnEarlierOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const cost = 100 * time.Microsecond
 		scheduler := NewScheduler(50, 1)
 		newTask := func(clientIndex int) *Task {
@@ -127,7 +127,7 @@ func FuzzReadCostIsIndependentOfSplits(f *testing.F) {
 func TestCanceledHandshakesLeaveNoDeficit(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		config := &tls.Config{Certificates: certificateSource.TLS.Certificates, SessionTicketsDisabled: true}
 		LimitHandshakes(config, 10)
 		runHandshake := func(ctx context.Context, host byte) error {
@@ -163,7 +163,7 @@ func TestLimitHandshakeFloodDelaysNewClients(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
 	var delay time.Duration
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		config := &tls.Config{Certificates: certificateSource.TLS.Certificates, SessionTicketsDisabled: true}
 		LimitHandshakes(config, 10)
 		runHandshake := func(host byte) error {

@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func makeClient(index int) Client {
@@ -28,7 +29,7 @@ type simulatedLoad struct {
 // runLoads simulates 20 s of half a processor.
 func runLoads(t *testing.T, loads ...*simulatedLoad) {
 	const duration = 20 * time.Second
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		scheduler := NewScheduler(50, 1)
 		scheduler.GetTransferRate = func() float64 { return loads[0].transfersPerSecond }
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
@@ -114,7 +115,7 @@ func TestAllClassesShareOneBudget(t *testing.T) {
 }
 
 func TestCanceledTaskLeavesTheQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		scheduler := NewScheduler(50, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()

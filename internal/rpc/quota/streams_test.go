@@ -7,11 +7,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // net/http drops some canceled streams without a call, so valid requests can leave a count behind.
 func TestEarlierUnhandledStreamsDoNotCloseAnotherConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		server := &http.Server{IdleTimeout: time.Minute}
 		LimitConnections(server, NewPool(100), nil)
 		openStreams := func(streamCount int) *streamCounter {
