@@ -131,3 +131,25 @@ New entries now carry 32 more bits of the hash until they are merged, and old en
 
 `catch-up-storm-large --validators 14 --accounts 10000000`, with emulated sites, has one returning validator. It restored a snapshot, changed to a later one, rejected a hostile chunk,
 executed the remaining blocks and voted after 3.3 s. With 51 of 300, the chunks are charged 1 GB in all, which 250 servers supply in 2.4 s. So I predict the time of `catch-up-storm-wide` plus about 5 s, and changed nothing.
+
+## With samples of the kernel
+
+A `national-state` run had a period of 25 s with a p99 of up to 6.4 s. The next run of that build sampled the disks, the page cache and the blocked threads of each validator, on VMs with Zen 4 cores. It had no such period:
+p50 108 ms, p99 264 ms and at most 460 ms, which is 1.47 times the earlier 0.18 s with 1 million accounts. The figures below are of one validator.
+
+| measure | value |
+| --- | --- |
+| disk reads | 5,600 to 6,000 a second at times, and mostly 8,000 to 11,000; 0.1 to 0.2 ms each |
+| waiting for the disk | 0 to 4% of the time; no thread was blocked in reclaim |
+| the core | 17 to 40% user, 21 to 46% kernel, 10 to 63% idle |
+| `madvise` | 16% of the core. Over half is for addresses, and about a quarter for records. |
+| a flush | about 10 more points of user time; execution never waited for one |
+
+So neither snapshots nor writeback explain that period. Two bugs of that build can each turn a short stall into a long one: a validator [could not fetch the payloads that it had missed](../bugs/validator-served-as-an-observer.md),
+and [a resend decoded a block](peak-rate.md#causes). That is a guess, since the period did not recur.
+
+What stands in the way is the kernel's work per cold page. A third of the accounts of a transfer are new to the run, whatever the cache, and 4.5 GB of addresses and index share 1.7 GB.
+Direct reads of 512 bytes, with a cache of single addresses, would avoid the reclaim and the mapping. By the figures above that saves at most a tenth of the core. It is not built.
+
+`large-state` on Zen 5 machines had p50 157 ms and p99 412 ms. `fork-bomb` of that build had 138 and 317 ms beside it, and 386 and 395 ms in two other runs. So the ratio is 1.3, or 1.07 against the median.
+The states stay cached, and machines wait for the disk 0.4% of the time. They idle for 35% instead of 42%, and the kernel takes 4 of those 7 points.

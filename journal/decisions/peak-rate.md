@@ -1,0 +1,45 @@
+# Holding 200,000 transfers a second
+
+## Problem
+
+`peak` held its rate for at most 20 s. Then a validator fell behind, and the network did not recover. The runs below are from AMD EPYC VMs of 32 cores with the `avx2` verifier, which differ by about a fifth.
+
+I suspected a snapshot, the replay set and the memory limit, since all three grow for about that long. None was a cause. Execution never waited for a flush, and a limit of 8 GiB
+instead of 768 MiB made no difference. In four of those six runs the rate fell to between 30,000 and 100,000 a second, and in only one a validator was behind.
+
+## Causes
+
+| cause | evidence | change |
+| --- | --- | --- |
+| A resend of an ordered transfer decoded its block, once per transfer, while its stream waited | A validator used 2.5 to 3 cores outside the stages, at a quarter of the load | "Load each block once for the resent transfers of a request" |
+| [Fetches were slower than the chain](../bugs/validator-served-as-an-observer.md) | A lag of 55 to 67 blocks that did not shrink | The rate of fetches follows the chain |
+| Parts were checked one at a time, only while the loop was free, and a proposal waited for them | The checks ran 55% of the time, and 1.5 of 4 cores were idle | "Check parts in a queue of their own" |
+| Each signer of the load generator submitted to all 16 clients, and so waited whenever one verified a block's results | A send lag of 3 to 12 s, with half of the clients' cores idle | "Give each client of the load generator its own queue" |
+| The API's budget is charged wall time, which included the waits for the pool's lock | Submissions were charged 2.0 to 2.3 s per second, of a budget of 2, for 0.6 s of CPU time. In a trace, they mostly waited for that budget. | "Do not charge a submission for its waits for the pool's lock" |
+
+## Results
+
+Three runs per row. Rows with the same VM ran alternately, and each row adds to those above it.
+
+| build | VM | duration | final per second, thousands | p99, s |
+| --- | --- | --- | --- | --- |
+| the first two changes, and the client's new windows | 1 | 60 s | 167, 179, 185 | infinite: the clients sent 83 to 94% |
+| the queue for parts | 1 | 60 s | 171, 190, 194 | infinite: they sent 87 to 98% |
+| the generator's queues | 2 | 30 s | 183, 205, 204 | 13.0, 1.38, 0.83 |
+| uncharged waits | 2 | 30 s | 205, 203, 202 | 0.66, 0.38, 0.40 |
+
+## Options
+
+Single runs differ more than most options do. So one build switched four options every 2 s, in all combinations, with 250,000 or 300,000 a second offered. In 96 periods the mean was 211,000 a second,
+and each difference has a standard error of 6,000.
+
+| option | transfers a second | blocks a second, of 20 | verdict |
+| --- | ---: | ---: | --- |
+| Parts are checked on arrival, in their own queue | +9,000 | +4.7 | Kept. It lowered the waiting submissions by 27%. |
+| A proposal does not wait for the parts of its own round | +4,000 | -0.4 | Kept. It matters only with the first, and then adds 11,000 (error 8,000). |
+| A batch of signatures uses two cores instead of four | -3,000 | -2.9 | Dropped |
+| Pools of twice the capacity | +5,000 | -0.1 | Dropped |
+
+A second such build, offered 260,000 or 300,000, switched between the API's budget, a threefold one and uncharged waits, and again doubled the pools half of the time. All six runs degraded, five of them to 150,000 a second or less,
+with over 300,000 waiting submissions. The budget had been the admission control. I infer that transfers which wait for seconds are hedged and then take space in several parts, and each round scans the whole pool.
+So the budget itself stays as it is.
