@@ -3,7 +3,7 @@
 ## Symptom
 
 Four validators with a core each ordered 60,000 transfers a second, and one was paused for 1 s. For the remaining 40 s it was mostly 25 to 150 blocks behind, although it had a third of its core to spare.
-Three times it logged that it cannot keep up with live rounds. In `peak`, any stall of a validator had the same effect.
+It repeatedly logged that it cannot keep up with live rounds. In `peak`, any stall of a validator had the same effect.
 
 ## Causes
 

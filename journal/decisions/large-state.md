@@ -148,8 +148,8 @@ p50 108 ms, p99 264 ms and at most 460 ms, which is 1.47 times the earlier 0.18 
 So neither snapshots nor writeback explain that period. Two bugs of that build can each turn a short stall into a long one: a validator [could not fetch the payloads that it had missed](../bugs/validator-served-as-an-observer.md),
 and [a resend decoded a block](peak-rate.md#causes). That is a guess, since the period did not recur.
 
-What stands in the way is the kernel's work per cold page. A third of the accounts of a transfer are new to the run, whatever the cache, and 4.5 GB of addresses and index share 1.7 GB.
+What stands in the way is the kernel's work per cold page. By the Zipf distribution, about a third of the accounts that transfers name are new to the run, and 4.5 GB of addresses and index share 1.7 GB.
 Direct reads of 512 bytes, with a cache of single addresses, would avoid the reclaim and the mapping. By the figures above that saves at most a tenth of the core. It is not built.
 
-`large-state` on Zen 5 machines had p50 157 ms and p99 412 ms. `fork-bomb` of that build had 138 and 317 ms beside it, and 386 and 395 ms in two other runs. So the ratio is 1.3, or 1.07 against the median.
+`large-state` on Zen 5 machines had p50 157 ms and p99 412 ms. `fork-bomb` of that build had 138 and 317 ms on the same machines, and a p99 of 386 and 395 ms on two other sets. So the ratio is 1.3, or 1.07 against the median.
 The states stay cached, and machines wait for the disk 0.4% of the time. They idle for 35% instead of 42%, and the kernel takes 4 of those 7 points.

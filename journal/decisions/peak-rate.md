@@ -11,7 +11,7 @@ instead of 768 MiB made no difference. In four of those six runs the rate fell t
 
 | cause | evidence | change |
 | --- | --- | --- |
-| A resend of an ordered transfer decoded its block, once per transfer, while its stream waited | A validator used 2.5 to 3 cores outside the stages, at a quarter of the load | "Load each block once for the resent transfers of a request" |
+| A resend of an ordered transfer decoded its block, once per transfer, while its stream waited | A validator used 2.5 to 3 cores outside the stages, at a quarter of the load | [Each block is loaded once](../bugs/resends-fed-the-overload.md) |
 | [Fetches were slower than the chain](../bugs/validator-served-as-an-observer.md) | A lag of 55 to 67 blocks that did not shrink | The rate of fetches follows the chain |
 | Parts were checked one at a time, only while the loop was free, and a proposal waited for them | The checks ran 55% of the time, and 1.5 of 4 cores were idle | "Check parts in a queue of their own" |
 | Each signer of the load generator submitted to all 16 clients, and so waited whenever one verified a block's results | A send lag of 3 to 12 s, with half of the clients' cores idle | "Give each client of the load generator its own queue" |

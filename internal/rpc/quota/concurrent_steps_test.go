@@ -2,12 +2,13 @@ package quota
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 func TestPaymentStepsThatWaitTogetherAreChargedForTheProcessorsOnly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const stepCount, waitTime = 8, 840 * time.Microsecond
 		scheduler, tasks := NewScheduler(50, 2), make([]*Task, stepCount)
 		var client Client
@@ -30,7 +31,7 @@ func TestPaymentStepsThatWaitTogetherAreChargedForTheProcessorsOnly(t *testing.T
 }
 
 func TestStepIsNotChargedForAnExcludedWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const stepTime, waitTime = 10 * time.Millisecond, 7 * time.Millisecond
 		scheduler := NewScheduler(50, 2)
 		task := scheduler.NewTask(t.Context(), Client{}, ClassPayment)

@@ -3,7 +3,6 @@ package load
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/bulrush-network/bulrush/client"
@@ -13,6 +12,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record/recordtest"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	"github.com/bulrush-network/bulrush/types"
 )
 
@@ -77,7 +77,7 @@ func TestGeneratorSendsEveryKindWithoutWaitingForResponses(t *testing.T) {
 
 func TestGeneratorSendsItsWholeScheduleInVirtualTime(t *testing.T) {
 	run := recordtest.NewRun(t, "{duration: 6s, warm_up: 0s, groups: [{name: honest, count: 4}], accounts: {count: 1000}, load: {rate: 50}}")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		run.Start = time.Now()
 		generator := newGenerator(run, func(_ client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
 			deliver(client.Result{Status: client.StatusFinal})
@@ -93,7 +93,7 @@ func TestGeneratorSendsItsWholeScheduleInVirtualTime(t *testing.T) {
 
 func TestBlockedClientDelaysNoOtherInstance(t *testing.T) {
 	run := recordtest.NewRun(t, "{duration: 20s, warm_up: 0s, groups: [{name: honest, count: 4}], accounts: {count: 1000}, load: {rate: 50}, clients: {instances: 2}}")
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		run.Start = time.Now()
 		generator := newGenerator(run, func(signed client.Transfer, _ client.SubmitOptions, deliver func(client.Result)) {
 			if selectInstance(signed.Sender, 2) == 0 {
