@@ -64,11 +64,19 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	key, redundancy := r.buildBroadcastKey(r.self, proposal), usualRedundancy
 	if !r.hasQuorumMargin() {
 		redundancy = bareQuorumRedundancy
-	} else if len(encoded) >= minRepairedBytes && r.isRepairable(key) && r.selectRoundLane() == transport.LaneDatagram && r.distances.path.RoundTrip == 0 {
-		redundancy = repairedRedundancy
+	} else if r.isRepairable(key) && r.selectRoundLane() == transport.LaneDatagram {
+		redundancy = r.selectRedundancy(len(encoded))
 	}
 	nextLeader, hasNextLeader := r.core.FindLeader()
 	r.broadcastMessage(key, encoded, redundancy, nextLeader, hasNextLeader, r.core.IsRelayCandidate)
+}
+
+// selectRedundancy applies to a proposal of size bytes in an ordinary round.
+func (r *Replica) selectRedundancy(size int) broadcast.Redundancy {
+	if size >= minRepairedBytes && r.isRepairable(broadcast.Key{}) && r.distances.path.RoundTrip == 0 {
+		return repairedRedundancy
+	}
+	return usualRedundancy
 }
 
 // isReceiver omits a lagging validator from the broadcast of a part. Its link may be narrower than the chain,
@@ -182,7 +190,8 @@ func (r *Replica) relayShard(shard *broadcast.Shard, encoded []byte) {
 	receivers := make([]chain.ValidatorIndex, 0, count/shard.GroupCount+1)
 	for offset := 1; offset < count; offset++ {
 		peer := chain.ValidatorIndex((int(r.self) + offset) % count)
-		if shard.GetRelay(shard.Index, peer) == r.self && peer != leader && !shard.IsServedByLeader(peer) && r.isReceiver(peer, shard.Key) {
+		if shard.GetRelay(shard.Index, peer) == r.self && peer != leader && !shard.IsServedByLeader(peer) &&
+			!r.isSpareCopy(shard, peer) && r.isReceiver(peer, shard.Key) {
 			receivers = append(receivers, peer)
 		}
 	}

@@ -109,6 +109,7 @@ func (r *Replica) replaceNetwork() {
 	r.forgetRetiredKeys(previous)
 	r.traffic, r.peakForks = keepByKey(r.traffic, previous, network), keepByKey(r.peakForks, previous, network)
 	r.subscription.pausedUntil = keepByKey(r.subscription.pausedUntil, previous, network)
+	r.subscription.singleCopyUntil = keepByKey(r.subscription.singleCopyUntil, previous, network)
 	r.eraChange.futureMessages = keepByKey(r.eraChange.futureMessages, previous, network)
 	r.participation.notices = keepByKey(r.participation.notices, previous, network)
 	r.startup.responses = keepByKey(r.startup.responses, previous, network)

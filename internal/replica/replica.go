@@ -186,6 +186,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 		GetReportedHeight: r.getMaxReportedHeight,
 	})
 	r.subscription.pausedUntil, r.participation.notices = make([]time.Duration, count), make([]abstentionNotice, count)
+	r.subscription.singleCopyUntil = make([]time.Duration, count)
 	r.eraChange.futureMessages = make([]futureMessages, count)
 	r.leaseRequests.forwardBudget = tokenbucket.New(maxLeaseForwardRate, maxLeaseForwardRate)
 	if err := r.openLog(); err != nil {

@@ -19,7 +19,10 @@ const (
 	kindShardRequest = transport.FirstOptionalKind + 6
 	// repairDelayPercent is the wait before each attempt, in percent of the round estimate.
 	repairDelayPercent = 25
-	maxRepairAttempts  = 2
+	// The wait is also at least repairLagFactor times the usual lag of a shard. Otherwise a receiver
+	// behind a slow link would request shards that are in transit, and fill that link.
+	repairLagFactor   = 3
+	maxRepairAttempts = 2
 	// maxRepairedShards bounds the requests that a leader can cause by withholding shards from their relays.
 	maxRepairedShards = 4
 )
@@ -50,7 +53,7 @@ func (r *Replica) isRepairable(key broadcast.Key) bool {
 }
 
 func (r *Replica) getRepairDelay() time.Duration {
-	return r.estimator.GetEstimate()*repairDelayPercent/100 + r.distances.medianRoundTrip
+	return max(r.estimator.GetEstimate()*repairDelayPercent/100, repairLagFactor*r.relayScores.GetUsualLag()) + r.distances.medianRoundTrip
 }
 
 // scheduleRepair follows each verified shard of key.

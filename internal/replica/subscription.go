@@ -12,8 +12,12 @@ import (
 )
 
 const (
-	// kindSubscription is followed by one byte: 0 to pause the live broadcasts to the sender, 1 to resume them.
-	kindSubscription = transport.FirstOptionalKind
+	// kindSubscription is followed by one byte: 0 to pause the live broadcasts to the sender, 1 to resume
+	// them, or 2 to resume them with one copy of a small proposal instead of two.
+	kindSubscription                                             = transport.FirstOptionalKind
+	subscriptionPaused, subscriptionFull, subscriptionSingleCopy = 0, 1, 2
+	// singleCopyDuration is the time for which a failed probe, and then each message, selects subscriptionSingleCopy.
+	singleCopyDuration = 10 * time.Minute
 	// pauseDelay is the time for which a validator is behind before it turns to the stream.
 	pauseDelay = 250 * time.Millisecond
 	// A pause ends after pauseDuration unless it is renewed.
@@ -37,11 +41,14 @@ const (
 //  2. It resumes them, and measures its lag until they have sufficed for liveTrialDuration.
 //  3. If it falls behind instead, its link may not carry them. It pauses them again, and after
 //     repeated failures follows the stream as an observer does, unless the chain stops.
+//  4. If its link has failed a probe, it does without the second copy of a proposal, and fetches the few that it then misses.
 //
 // The message that resumes the broadcasts may be lost, so a pause also ends with a unit of the current era.
 type subscriptionState struct {
-	// pausedUntil is indexed by validator.
-	pausedUntil []time.Duration
+	// pausedUntil and singleCopyUntil are indexed by validator.
+	pausedUntil, singleCopyUntil []time.Duration
+	// ownSingleCopyUntil is singleCopyDuration after the last failed probe.
+	ownSingleCopyUntil time.Duration
 	// isPaused is this node's own state, which it last sent at announcedAt.
 	isPaused    bool
 	announcedAt time.Duration
@@ -66,26 +73,41 @@ func (r *Replica) isSubscribed(validator chain.ValidatorIndex) bool {
 
 func (r *Replica) handleSubscription(peer transport.PeerID, encoded []byte) {
 	reader := codec.NewReader(encoded[1:])
-	isSubscribed := reader.ReadBool()
+	mode := reader.ReadUvarint(subscriptionSingleCopy)
 	switch err := reader.Finish(); {
 	case err != nil:
 		r.penalizePeer(peer, fmt.Errorf("subscription message: %w", err))
 	case int(peer) >= len(r.subscription.pausedUntil):
-	case isSubscribed:
-		r.subscription.pausedUntil[peer] = 0
+	case mode == subscriptionFull:
+		r.subscription.pausedUntil[peer], r.subscription.singleCopyUntil[peer] = 0, 0
+	case mode == subscriptionSingleCopy:
+		r.subscription.pausedUntil[peer], r.subscription.singleCopyUntil[peer] = 0, r.now+singleCopyDuration
 	default:
 		r.subscription.pausedUntil[peer] = r.now + pauseDuration
 	}
 }
 
 func (r *Replica) sendSubscription(peer chain.ValidatorIndex) {
-	r.sendEncoded(peer, codec.AppendBool([]byte{kindSubscription}, !r.subscription.isPaused))
+	mode := byte(subscriptionFull)
+	if r.subscription.isPaused {
+		mode = subscriptionPaused
+	} else if r.needsSingleCopy() {
+		mode = subscriptionSingleCopy
+	}
+	r.sendEncoded(peer, []byte{kindSubscription, mode})
+}
+
+func (r *Replica) needsSingleCopy() bool { return r.now < r.subscription.ownSingleCopyUntil }
+
+// isSpareCopy reports whether shard is a further whole copy, without which receiver has subscribed, and the quorum can do without receiver.
+func (r *Replica) isSpareCopy(shard *broadcast.Shard, receiver chain.ValidatorIndex) bool {
+	return shard.DataShards == 1 && shard.Index != 0 && r.now < r.subscription.singleCopyUntil[receiver] && r.hasQuorumMargin()
 }
 
 // resetSubscription follows a new connection, on which both ends start subscribed.
 func (r *Replica) resetSubscription(peer chain.ValidatorIndex) {
-	r.subscription.pausedUntil[peer] = 0
-	if r.subscription.isPaused {
+	r.subscription.pausedUntil[peer], r.subscription.singleCopyUntil[peer] = 0, 0
+	if r.subscription.isPaused || r.needsSingleCopy() {
 		r.sendSubscription(peer)
 	}
 }
@@ -104,6 +126,9 @@ func (r *Replica) reportCertifiedBlock() {
 
 func (r *Replica) advanceSubscription() {
 	client := r.catchUp
+	if client.HasFailedProbe() {
+		r.subscription.ownSingleCopyUntil = r.now + singleCopyDuration
+	}
 	if !r.subscription.isCoreBehind {
 		r.subscription.behindSince = r.now
 	}
@@ -118,7 +143,8 @@ func (r *Replica) advanceSubscription() {
 	// A paused validator has until the end of the era to fetch its units.
 	case r.subscription.wasAssisted && client.IsLagging() && client.IsChainGrowing() && (!r.subscription.isPaused || client.IsActive()):
 		r.recordFailedTrial()
-	case !r.subscription.isPaused && needsStream && isInEarlierEra && !client.IsRecent():
+	// Beside the broadcasts, a link that has failed a probe would fail each further one.
+	case !r.subscription.isPaused && needsStream && isInEarlierEra && (!client.IsRecent() || client.HasFailedProbe()):
 		r.setPaused(true)
 	case r.subscription.isPaused && (!r.subscription.isCoreBehind || r.mustResumeEarly()) && !client.IsLagging() && !client.IsJoinPostponed():
 		r.setPaused(false)
@@ -200,8 +226,8 @@ func (r *Replica) setPaused(isPaused bool) {
 func (r *Replica) estimateLiveBytes(blockBytes int) int {
 	count := r.validators.Len()
 	size := blockBytes + count*len(chain.Signature{})
-	shape, isCoded := broadcast.ChooseShape(size, count-1, count-1, r.config.UplinkBytesPerSecond, usualRedundancy, r.distances.path)
-	if !isCoded {
+	shape, isCoded := broadcast.ChooseShape(size, count-1, count-1, r.config.UplinkBytesPerSecond, r.selectRedundancy(size), r.distances.path)
+	if !isCoded || (shape.DataShards == 1 && r.needsSingleCopy()) {
 		return size
 	}
 	return size * shape.TotalShards / shape.DataShards

@@ -65,3 +65,18 @@ A restarted validator needed direct links to a quorum. That was [fixed later](..
 
 With at most 2 s between the first six probes, the simulated validator voted after 53 to 64 s instead of 99 to 108 s. In the narrow-link test, 7 of 10 runs then failed:
 six because the validator had joined before the link was widened, and one because it left service after it had served. The earlier join trades service to clients for votes, so the change was not kept.
+
+## Faster rounds outgrew a link of 20 Mbit/s
+
+At 23 rounds a second, two copies of each proposal are 11.5 Mbit/s, so the probe required 23. In 5 of 12 runs on fast machines, a validator of the testbed's slow group fell behind once and never voted again.
+Those that did not fall behind kept voting on the same link.
+
+| cause | fix |
+| --- | --- |
+| The second copy of a proposal is half of the traffic, and only guards against a withholding relay. | After a failed probe, the validator subscribes to one copy for 10 minutes, and probes for that. It fetches what it misses. Near a bare quorum, relays send every copy. |
+| A validator that lagged by under 4 s kept its subscription while it caught up, so it probed beside the broadcasts. | A failed probe pauses them. |
+| The estimate assumed the full code for large proposals. | It uses [the leader's code](shard-repair.md). |
+| With a jitter of 100 ms, it requested shards that were in transit: 443 in 247 simulated rounds. | The wait is at least three times the median shard's usual lag: 30 requests. |
+
+In `TestValidatorReturnsOverALinkWithoutSpaceForTwiceTheBroadcasts`, it votes 14 to 17 s after its restart in three seeds, and before it did not in 40 s. With 64 validators the times were the same.
+A lower factor for the probe was not tried again, since it had [interrupted the service](#not-fixed). Whole proposals that a leader sends directly have no second copy, so that issue remains in small networks.

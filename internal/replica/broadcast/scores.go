@@ -17,6 +17,8 @@ const (
 	scoreHalfLife = 2 * time.Minute
 	// scoreSmoothing is the inverse of the weight of one lag in a score.
 	scoreSmoothing = 4
+	// usualLagSmoothing is the same for one broadcast in RelayScores.GetUsualLag.
+	usualLagSmoothing = 8
 	// maxAwaitedShards bounds RelayScores.awaited.
 	maxAwaitedShards = 16 * MaxShards
 )
@@ -28,6 +30,8 @@ type RelayScores struct {
 	// scores holds the moving average of each validator's lag.
 	scores        []time.Duration
 	nextDecayTime time.Duration
+	// usualLag is the moving average of each broadcast's median lag, which a minority of its relays cannot raise.
+	usualLag time.Duration
 	// awaited is in ascending order of firstShardTime.
 	awaited []awaitedShard
 }
@@ -65,11 +69,21 @@ func (s *RelayScores) RecordShard(now time.Duration, key Key, relay chain.Valida
 	}
 }
 
+// GetUsualLag returns the time by which the median shard of recent broadcasts has followed the first.
+func (s *RelayScores) GetUsualLag() time.Duration { return s.usualLag }
+
 func (s *RelayScores) updateScores(now time.Duration) {
 	for len(s.awaited) > 0 && now >= s.awaited[0].firstShardTime+missingShardLag {
-		expired := s.awaited[0]
-		s.scores[expired.relay] += (expired.lag - s.scores[expired.relay]) / scoreSmoothing
-		s.awaited = s.awaited[1:]
+		var lags []time.Duration
+		for key := s.awaited[0].key; len(s.awaited) > 0 && s.awaited[0].key == key; s.awaited = s.awaited[1:] {
+			expired := s.awaited[0]
+			s.scores[expired.relay] += (expired.lag - s.scores[expired.relay]) / scoreSmoothing
+			lags = append(lags, expired.lag)
+		}
+		// A hostile leader can withhold most shards, and two lags have no median.
+		if slices.Sort(lags); len(lags) > 2 && lags[len(lags)/2] < missingShardLag {
+			s.usualLag += (lags[len(lags)/2] - s.usualLag) / usualLagSmoothing
+		}
 	}
 	if now >= s.nextDecayTime {
 		s.nextDecayTime = now + scoreHalfLife

@@ -30,3 +30,29 @@ func TestLaggingRelaysAreAvoidedUpToAThirdAndReturn(t *testing.T) {
 		t.Errorf("kept relays %v after three half-lives, expected all", kept)
 	}
 }
+
+func TestUsualLagFollowsTheMedianShard(t *testing.T) {
+	const medianLag = 100 * time.Millisecond
+	f := newFixture(t)
+	shard, err := DecodeShard(f.network, f.encodeData(testKey, makeData(100, 1), 4, 5)[0])
+	testutil.RequireNoError(t, err)
+	for name, lags := range map[string][]time.Duration{
+		"a late and a withholding relay": {0, 0, medianLag, 4 * medianLag},
+		"a leader that withholds":        {0, 4 * medianLag},
+	} {
+		scores := NewRelayScores(50, len(f.signers))
+		for now := time.Duration(0); now < time.Minute; now += time.Second {
+			scores.AwaitShards(now, shard)
+			for index, lag := range lags {
+				scores.RecordShard(now+lag, testKey, shard.GetRelay(index, 50))
+			}
+		}
+		expected := time.Duration(0)
+		if len(lags) > shard.TotalShards/2 {
+			expected = medianLag
+		}
+		if lag := scores.GetUsualLag(); (lag - expected).Abs() > time.Millisecond {
+			t.Errorf("%s: the usual lag is %s, expected %s", name, lag, expected)
+		}
+	}
+}

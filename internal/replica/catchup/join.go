@@ -97,6 +97,9 @@ func (c *Client) IsJoinPostponed() bool {
 	return c.now < c.joinAt && c.IsChainGrowing()
 }
 
+// HasFailedProbe reports whether a probe of the link has failed since the validator last joined.
+func (c *Client) HasFailedProbe() bool { return c.failedProbeCount != 0 }
+
 // IsAwaitingEra reports whether the validator follows the stream only until the next era starts.
 func (c *Client) IsAwaitingEra() bool { return c.IsActive() && c.passedAt != 0 && c.IsCaughtUp() }
 
