@@ -14,7 +14,8 @@ import (
 const (
 	// kindSubscription is followed by one byte: 0 to pause the live broadcasts to the sender, 1 to resume
 	// them, or 2 to resume them with one copy of a small proposal instead of two.
-	kindSubscription                                             = transport.FirstOptionalKind
+	kindSubscription = transport.FirstOptionalKind
+
 	subscriptionPaused, subscriptionFull, subscriptionSingleCopy = 0, 1, 2
 	// singleCopyDuration is the time for which a failed probe, and then each message, selects subscriptionSingleCopy.
 	singleCopyDuration = 10 * time.Minute
@@ -99,7 +100,7 @@ func (r *Replica) sendSubscription(peer chain.ValidatorIndex) {
 
 func (r *Replica) needsSingleCopy() bool { return r.now < r.subscription.ownSingleCopyUntil }
 
-// isSpareCopy reports whether shard is a further whole copy, without which receiver has subscribed, and the quorum can do without receiver.
+// isSpareCopy reports whether a relay omits shard for receiver. Near a bare quorum, every receiver gets every copy.
 func (r *Replica) isSpareCopy(shard *broadcast.Shard, receiver chain.ValidatorIndex) bool {
 	return shard.DataShards == 1 && shard.Index != 0 && r.now < r.subscription.singleCopyUntil[receiver] && r.hasQuorumMargin()
 }

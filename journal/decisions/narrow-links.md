@@ -75,6 +75,7 @@ Those that did not fall behind kept voting on the same link.
 | --- | --- |
 | The second copy of a proposal is half of the traffic, and only guards against a withholding relay. | After a failed probe, the validator subscribes to one copy for 10 minutes, and probes for that. It fetches what it misses. Near a bare quorum, relays send every copy. |
 | A validator that lagged by under 4 s kept its subscription while it caught up, so it probed beside the broadcasts. | A failed probe pauses them. |
+| Probes that failed in a burst left a pause of up to 30 s after it. | The pause ends when the required rate has fallen to 60%. |
 | The estimate assumed the full code for large proposals. | It uses [the leader's code](shard-repair.md). |
 | With a jitter of 100 ms, it requested shards that were in transit: 443 in 247 simulated rounds. | The wait is at least three times the median shard's usual lag: 30 requests. |
 

@@ -26,6 +26,8 @@ const (
 	maxFastTransferTime = 500 * time.Millisecond
 	// The pause after a failed probe doubles within these limits.
 	minProbeBackoff, maxProbeBackoff = time.Second, 30 * time.Second
+	// The pause ends early once the required rate is below retryRateFactor times that of the failed probe, as after a burst.
+	retryRateFactor = 0.6
 	// toleratedProbeFailures may be due to a busy machine.
 	toleratedProbeFailures = 2
 	// eraStartBlockCount is the number of blocks whose units a follower fetches without a lag that clients see.
@@ -53,6 +55,8 @@ type joinState struct {
 	// joinAt is the earliest time of the next probe.
 	joinAt           time.Duration
 	failedProbeCount int
+	// failedRate is the required rate at the last failed probe, or 0.
+	failedRate float64
 	// firstPoll and lastPoll give the block rate. firstPoll is nil before the first poll.
 	firstPoll *marker
 	lastPoll  marker
@@ -80,7 +84,7 @@ type linkProbe struct {
 // PostponeJoin keeps a validator's client executing blocks until the given time, and then until its link has passed
 // a probe, for as long as the chain grows without it.
 func (c *Client) PostponeJoin(until time.Duration) {
-	c.joinAt, c.isFollowing, c.hasPassedProbe = until, true, false
+	c.joinAt, c.failedRate, c.isFollowing, c.hasPassedProbe = until, 0, true, false
 	c.postponedJoinCount++
 }
 
@@ -190,7 +194,11 @@ func (c *Client) advanceProbe() {
 	probe := c.probe
 	if probe == nil {
 		c.isFollowing = c.isFollowing || (c.failedProbeCount > toleratedProbeFailures && c.hasRecoveredFromProbe())
-		if c.passedAt == 0 && c.now >= c.joinAt && c.hasRecoveredFromProbe() && c.estimateRequiredRate() != 0 {
+		requiredRate := c.estimateRequiredRate()
+		if requiredRate != 0 && requiredRate < retryRateFactor*c.failedRate {
+			c.joinAt, c.failedRate = c.now, 0
+		}
+		if c.passedAt == 0 && c.now >= c.joinAt && c.hasRecoveredFromProbe() && requiredRate != 0 {
 			c.startProbe(max(minProbeTime, c.nextProbeTime))
 		}
 		return
@@ -213,7 +221,7 @@ func (c *Client) advanceProbe() {
 		c.config.Logger.Warn("the link has too little spare capacity for live rounds",
 			"required_kbit_per_second", int(c.estimateRequiredRate()/125), "retry_after", backoff)
 		c.failedProbeCount++
-		c.joinAt = c.now + backoff
+		c.joinAt, c.failedRate = c.now+backoff, c.estimateRequiredRate()
 	}
 }
 
