@@ -19,6 +19,8 @@ const (
 	cacheCapacity = 32768
 	// minCachedBlocks, which overrides cacheCapacity, covers the readers and the resends of the last second of large blocks.
 	minCachedBlocks = 16
+	// minTreeBlocks is the number of latest blocks that keep their trees beyond cacheCapacity. They cover the results of waiting clients.
+	minTreeBlocks = 4
 	// blockOverhead is the size of an empty block in a blockCache, in transfers.
 	blockOverhead = 64
 	// rateBlockCount is the number of blocks that GetTransferRate covers.
@@ -108,6 +110,11 @@ func (c *blockCache) putBlock(block *orderedBlock) {
 	for c.size += len(block.ids) + blockOverhead; c.size > cacheCapacity && len(c.order) > max(1, c.minBlockCount); c.order = c.order[1:] {
 		c.size -= len(c.byHeight[c.order[0]].ids) + blockOverhead
 		delete(c.byHeight, c.order[0])
+	}
+	if c.size > cacheCapacity && len(c.order) > minTreeBlocks {
+		// A reader may be using the old block's tree, so a copy replaces it.
+		old := c.byHeight[c.order[len(c.order)-1-minTreeBlocks]]
+		c.byHeight[old.header.Commit.Height] = &orderedBlock{header: old.header, ids: old.ids, outcomes: old.outcomes, fee: old.fee}
 	}
 }
 

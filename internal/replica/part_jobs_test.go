@@ -81,11 +81,11 @@ func TestJoinWaitsForTheQueuedCheckOfItsPart(t *testing.T) {
 	blocks := []*dag.Block{f.core.GetDAG().FindBlock(f.deliverBareProposal(cited.encoded).ID)}
 	entry := f.payloads.entries[blocks[0].ID]
 	entry.citation = &partCitation{hashes: []chain.Hash{cited.hash}, parts: []*part{cited}}
-	if f.acquirePayloads(blocks); entry.payload != nil {
+	if f.acquirePayloads(blocks, nil); entry.payload != nil {
 		t.Fatal("the part was joined before its check had ended")
 	}
 	f.drainStages()
-	if f.acquirePayloads(blocks); entry.payload == nil || entry.payload.(*testkit.Payload).VerifiedBytes != len(cited.encoded) {
+	if f.acquirePayloads(blocks, nil); entry.payload == nil || entry.payload.(*testkit.Payload).VerifiedBytes != len(cited.encoded) {
 		t.Errorf("the payload is %+v, expected one with %d verified bytes", entry.payload, len(cited.encoded))
 	}
 }

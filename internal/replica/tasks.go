@@ -32,7 +32,7 @@ func (h host) IsConnected(validator chain.ValidatorIndex) bool { return h.isConn
 // runTasks starts what it can of tasks, most urgent first. The core repeats the others. It returns true if the
 // core has got a completion event, or if a disk job has started.
 func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
-	if r.acquirePayloads(tasks.Payloads) {
+	if r.acquirePayloads(tasks.Payloads, tasks.FinalBlocks) {
 		return true
 	}
 	r.queuePartChecks()
@@ -61,13 +61,26 @@ func (r *Replica) runTasks(tasks *consensus.Tasks) bool {
 	return true
 }
 
+// maxDecodedAheadBytes limits the payloads that a lagging node decodes before it executes them. Decoded, they take four times their size.
+const maxDecodedAheadBytes = 3 << 20
+
 // acquirePayloads checks or fetches the payloads of blocks, and reports whether the core has got news of one.
-func (r *Replica) acquirePayloads(blocks []*dag.Block) (hasProgress bool) {
+// To the core, a payload beyond maxDecodedAheadBytes is missing until earlier ones are ready or, if they are finalBlocks, executed.
+func (r *Replica) acquirePayloads(blocks, finalBlocks []*dag.Block) (hasProgress bool) {
 	var unchecked []*payloadEntry
+	decodedBytes := 0
+	for _, block := range finalBlocks {
+		decodedBytes += int(block.Header.PayloadSize)
+	}
+	// aheadBytes has, for each of blocks, the size of the payloads that are decoded or must be once its own is.
+	aheadBytes := map[*dag.Block]int{}
 	r.payloads.missing, r.payloads.missingParts = r.payloads.missing[:0], r.payloads.missingParts[:0]
 	for _, block := range blocks {
+		parentBytes, isParentListed := aheadBytes[block.Parent]
+		aheadBytes[block] = max(parentBytes, decodedBytes) + int(block.Header.PayloadSize)
+		isPostponed := (isParentListed || len(blocks) > 1 && decodedBytes != 0) && aheadBytes[block] > maxDecodedAheadBytes
 		switch entry := r.acquirePayload(block); {
-		case !entry.needsCheck():
+		case !entry.needsCheck() || isPostponed:
 			hasProgress = r.core.HandlePayload(block, entry.payload != nil) || hasProgress
 		case entry.encoded != nil || !entry.citation.hasPartJob():
 			unchecked = append(unchecked, entry)
