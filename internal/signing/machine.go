@@ -278,6 +278,9 @@ func (m *Machine) selectWaitingState(isHolderSilent bool) State {
 // Advance takes the transitions that depend on time and on reports, and returns the effects since its last call.
 func (m *Machine) Advance(now time.Duration, input Input) Output {
 	if input.CertifiedHeight > m.progress.height {
+		if now >= m.progress.time+StallTimeout {
+			m.timers.repeatedStall = timer(now + StallTimeout)
+		}
 		m.progress = observation{now, input.CertifiedHeight}
 	}
 	if !input.IsCurrent {

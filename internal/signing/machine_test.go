@@ -153,3 +153,16 @@ func FuzzReadHome(f *testing.F) {
 		}
 	})
 }
+
+func TestStallThatResumesBrieflyIsReportedSooner(t *testing.T) {
+	network, _ := testkit.NewNetwork([]chain.Weight{1, 1, 1, 1}, chain.GetDefaultParameters())
+	machine := NewMachine(Config{Network: network, Key: testkit.NewSigner(0)}, NewFirstHome(), network.GetEraStart(nil), 0)
+	for index, step := range []struct{ certifiedAt, expectedTimeout time.Duration }{
+		{time.Second, StallTimeout}, {7 * time.Second, repeatedStallTimeout}, {9 * time.Second, repeatedStallTimeout}, {12 * time.Second, StallTimeout},
+	} {
+		machine.Advance(step.certifiedAt, Input{CertifiedHeight: chain.Height(index + 1)})
+		if stalledAt := step.certifiedAt + step.expectedTimeout; machine.BuildReport(stalledAt-1, 0).IsStalled || !machine.BuildReport(stalledAt, 0).IsStalled {
+			t.Errorf("after the certificate at %s, the reports of a stall do not begin at %s", step.certifiedAt, stalledAt)
+		}
+	}
+}

@@ -12,7 +12,7 @@ type Report struct {
 	// HoldsLease is set if the peer is in StateHolder. A resumed peer clears it, so that all validators
 	// of a network that starts can resume, and not only the first two-thirds.
 	HoldsLease bool
-	// IsStalled is set if the peer has seen no new certificate for StallTimeout.
+	// IsStalled is set if the peer has seen no new certificate for StallTimeout, or just after a stall for repeatedStallTimeout.
 	IsStalled bool
 }
 
@@ -31,7 +31,11 @@ func (m *Machine) HandleReport(now time.Duration, peer chain.ValidatorIndex, rep
 
 // BuildReport returns this process's report. idleRound is the duration of a round without entries.
 func (m *Machine) BuildReport(now, idleRound time.Duration) Report {
-	return Report{Era: m.start.Era, HoldsLease: m.state == StateHolder, IsStalled: now >= m.progress.time+max(StallTimeout, 2*idleRound)}
+	timeout := StallTimeout
+	if !m.timers.repeatedStall.hasExpired(m.progress.time) {
+		timeout = repeatedStallTimeout
+	}
+	return Report{Era: m.start.Era, HoldsLease: m.state == StateHolder, IsStalled: now >= m.progress.time+max(timeout, 2*idleRound)}
 }
 
 // showStall reports whether the era of start cannot end without a resumption: a quorum has reported from

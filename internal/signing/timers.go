@@ -8,6 +8,9 @@ import (
 const (
 	// StallTimeout is the time without a new certificate after which a validator reports a stall.
 	StallTimeout = 5 * time.Second
+	// repeatedStallTimeout replaces it for the certificates that follow a stall within StallTimeout. One validator's
+	// resumption can certify an earlier block although the chain still needs the resumption of another.
+	repeatedStallTimeout = time.Second
 	// reportLifetime is the time for which a report of a stall counts.
 	reportLifetime = 3 * time.Second
 	// A process without the lease queries all peers once per interval after the last certificate, but not before minStallQueryDelay.
@@ -35,7 +38,7 @@ const (
 // timer is the time at which an action is due. The zero value has expired.
 type timer time.Duration
 
-type timers struct{ request, poll, stallQuery, firstUnit timer }
+type timers struct{ request, poll, stallQuery, firstUnit, repeatedStall timer }
 
 func (t *timer) hasExpired(now time.Duration) bool { return now >= time.Duration(*t) }
 
