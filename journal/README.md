@@ -62,6 +62,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [What the testbed records, and what the checker can conclude](decisions/history-checker.md)
 - [Incomplete frames blocked the connections of honest validators](decisions/incomplete-frames.md)
 - [An independent check of the promises](decisions/independent-check.md)
+- [The promises of 0.5.0, and the check of each](decisions/promise-check.md)
 - [A check of the installation, the upgrade and the manual](decisions/release-check.md)
 - [The initial design and the measurements behind it](decisions/initial-design.md)
 - [An observer of lagging validators was ready](decisions/lagging-peers.md)
@@ -171,6 +172,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [One slow clock in a bare quorum made every round longer than the last](bugs/slow-clock-in-a-bare-quorum.md)
 - [A change of a node's role dropped the transfers that it had accepted](bugs/role-change-dropped-the-pool.md)
 - [A standby that connected first kept its validator from signing](bugs/standby-displaced-a-first-home.md)
+- [The second of two needed validators waited for another stall](bugs/second-resumption-waited-again.md)
 - [A restored archive sometimes catches up slowly](bugs/restored-archive-catches-up-slowly.md)
 - [`refused` beside `final` in one response](bugs/duplicates-in-a-request.md)
 - [A payload was taken for a frame of the block store](bugs/embedded-frames.md)
