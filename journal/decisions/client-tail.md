@@ -39,6 +39,21 @@ A proof that no transfer awaits ends the call, which bounds both an idle client'
 
 With 20 validators on three cores and rounds of 50 ms, one run each, the p50 fell from 155 to 142 ms and the p99 from 400 to 341 ms, which is within the noise of such runs.
 
+## The entry node's cost
+
+On a devnet with `GOMAXPROCS=1` per node, on a busy machine with IFMA, `load` used one node. Its CPU time beyond that of the other validators, in two runs:
+
+| transfers a second | 10 | 50 | 190 | 1,000 | 5,000 |
+| --- | --- | --- | --- | --- | --- |
+| ms per second | 7, 11 | 29, 19 | 41, 41 | 70, 65 | 99, 102 |
+| µs per transfer | 700, 1,090 | 580, 380 | 220, 220 | 70, 65 | 20, 20 |
+
+So a further transfer costs about 8 µs, and a request, with its share of the responses, proofs and forwards, about 300 µs. At 190/s, checks of one or two signatures take 10% of the node, the rest of the admission 7%,
+decoding 6%, and reading frames 5%. No part dominates, and we changed none. In the profiles of 15 validators of `fork-bomb`, submission streams took 1.6% of the CPU time. The other API time was mostly the testbed's own reads.
+A pool that holds over a sixteenth of a block already skips the second check of its signatures, and a smaller one would gain less than the look-ups cost.
+
+Only fewer requests would help. A node forwards three times in a round and gets about five, so a third could go if the client knew the phase. That is not built.
+
 ## What stands in the way
 
 With one CPU, the collector builds, syncs and broadcasts its proposal before an API goroutine runs. In the records it often had the proof first, and an entry node still delivered it sooner.
