@@ -46,6 +46,20 @@ The larger heap costs 32 MiB while the live heap is below 64 MiB, and nothing ab
 Faulting that heap in at once was 57% of all CPU time in the first seconds of a mass start. It now begins after the node has caught up, and takes 2 MiB every 150 ms.
 `MADV_POPULATE_WRITE` changes no content, so the memory is already free for the runtime meanwhile.
 
+## Memory in an overload
+
+A full run of `overload` on fast machines (Zen 5) ordered 20,400/s. The median validator held 241 MiB, and three that lagged held 257 to 297, above the cap of 256.
+Four heap profiles had a live heap of 140 to 180 MB, so the collector ran against the limit of 192 MiB, and took 11% of the CPU time. A shorter run ordered 26,000/s.
+
+| cause | size | change |
+| --- | --- | --- |
+| Each peer's datagram reader retained its last datagram while it waited. | 20 MB, and 7 in `fork-bomb` | It drops the reference. |
+| The 16 cached blocks kept their outcome trees. | 11 MB | Only the latest four keep them once the cache is over its capacity. |
+| A lagging validator decoded and logged up to 16 fetched payloads ahead, and further ones before it executed any. | 31 MB in the one lagging validator's profile | It decodes at most 3 MiB ahead of a missing payload or of the execution. |
+
+The last cause is inferred from that profile. In one local run each, a validator that was paused for 4 s peaked at 77 MB of live heap before and 65 after. With a limit of one byte, 200 simulator runs of three suites stayed live.
+Heap profiles overstate what a process allocates before it sets the sampling rate, by about 14 MB here.
+
 ## What failed
 
 | attempt | result |
@@ -77,4 +91,4 @@ We also looked for periodic work that hits all validators together. In the testb
 | four words of 64 bits | 12 to 19 | 17 to 22 |
 | filippo.io/edwards25519, with assembly | 13 | 22 |
 
-So kernels in Go for the vector verifier's pipeline would take about 9 µs too. Assembly with MULX and ADX might reach 5.4 µs, but the processors that have those instructions have AVX2. The target stays missed.
+So kernels in Go for the vector verifier's pipeline would take about 9 µs too. Assembly with MULX and ADX might reach 5.4 µs, but the processors that have those instructions have AVX2. The target stays missed: this version carried 7,900/s on fast machines.
