@@ -99,7 +99,7 @@ The logs were read for each trigger, since a refused transfer makes many scripts
 | W9, an exported chain | The exported homes finalized nothing, and the export of height 120 was refused beside one of 194. |
 | W10, an omitted entry | `history` and `statement` failed for each of four entries that the only archive omitted. |
 | S2, a partial upgrade | `TestLongNextRulesVersionRollsThroughSevenValidatorsUnderLoad` |
-| S3, permanent bans | `validator-changes` reinstates and removes validators, but no banned one. |
+| S3, permanent bans | In `historycheck -scenario reinstatement`, a banned validator gets a new key, and the quorum then needs it. Its first run failed `evidence-kept`: nodes deliberately stop listing the evidence against a retired key, which stays in its block. The manual and the rule now say so. |
 | S4, moved addresses | Two validators that moved together voted after 1.5 s, and the archive followed all seven. |
 | S5, a rehearsed genesis | Each build has another chain id. With the same file, the six new homes kept voting and only the old one stopped. |
 | S6, one invalid row | 999 of 1,000 rows were applied. |

@@ -30,6 +30,7 @@ var scenarios = map[string]Scenario{
 	"wrong-clocks":            {runWrongClocks, ""},
 	"random-with-clocks":      {runRandomScenarioWithClocks, ""},
 	"validator-changes":       {runValidatorChanges, ""},
+	"reinstatement":           {runReinstatement, ""},
 	"long-partial-partitions": {runLongPartialPartitions, ""},
 	"long-stall":              {runLongStall, ""},
 	"observer-peers-cut-off":  {runObserverPeersCutOff, ""},

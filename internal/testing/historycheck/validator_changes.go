@@ -37,7 +37,8 @@ func runValidatorChanges(c *Cluster) {
 		absent := c.listHomes(absentNode)
 		killNodes(absent...)
 		for range 1 + c.random.IntN(3) {
-			if !c.changeValidators(excludeNodes(c.nodes, absent...)) {
+			present := excludeNodes(c.nodes, absent...)
+			if node, kind := c.drawChange(present); !c.changeValidator(node, kind, present) {
 				return
 			}
 		}
@@ -48,10 +49,34 @@ func runValidatorChanges(c *Cluster) {
 	c.verifyProofFromGenesis()
 }
 
-// changeValidators submits a change, injects a fault, and waits until the present nodes have followed the change.
-func (c *Cluster) changeValidators(present []*Node) (isApplied bool) {
+// runReinstatement gives a banned validator a new key, and then needs its weight for the quorum.
+func runReinstatement(c *Cluster) {
+	c.banValidator(Topology{Nodes: buildEqualNodes(7), HasGovernance: true})
+	c.load.startTraffic()
+	banned := c.nodes[3]
+	if !c.repairAll(true) {
+		return
+	}
+	banned.isBanned = false
+	if c.changeValidator(banned, "reinstate", c.nodes) {
+		killNodes(c.nodes[:2]...)
+		c.probeFinality(40*time.Second, c.nodes[2:]...)
+		c.verifyProofFromGenesis()
+	}
+}
+
+func (c *Cluster) drawChange(present []*Node) (node *Node, kind string) {
+	if index := slices.IndexFunc(c.validators, func(node *Node) bool { return node.Weight == 0 }); index >= 0 {
+		return c.validators[index], "add"
+	}
+	node = chooseValue(c.random, filterNodes(c.validators, func(node *Node) bool { return slices.Contains(present, node) })...)
+	return node, chooseValue(c.random, "set-weight", "rotate-key", "reinstate", "remove", "leave")
+}
+
+// changeValidator submits a change, injects a fault, and waits until the present nodes have followed the change.
+func (c *Cluster) changeValidator(changed *Node, kind string, present []*Node) (isApplied bool) {
 	path := c.getPath(fmt.Sprintf("change-%d.json", len(c.record.LaterSets)+1))
-	changed := c.writeChange(path, present)
+	c.writeChange(path, changed, kind, present)
 	set := make(ValidatorSet, len(c.validators))
 	for index, validator := range c.validators {
 		set[index] = validator.NodeSpec
@@ -87,13 +112,8 @@ func (c *Cluster) changeValidators(present []*Node) (isApplied bool) {
 	return isApplied
 }
 
-// writeChange writes a signed change of one validator, which it returns with its new key and weight.
-func (c *Cluster) writeChange(path string, present []*Node) *Node {
-	node := chooseValue(c.random, filterNodes(c.validators, func(node *Node) bool { return slices.Contains(present, node) })...)
-	kind := chooseValue(c.random, "set-weight", "rotate-key", "reinstate", "remove", "leave")
-	if index := slices.IndexFunc(c.validators, func(node *Node) bool { return node.Weight == 0 }); index >= 0 {
-		node, kind = c.validators[index], "add"
-	}
+// writeChange writes a signed change, and gives node its new key and weight.
+func (c *Cluster) writeChange(path string, node *Node, kind string, present []*Node) {
 	arguments, signers := []string{"governance", "propose"}, []string{c.getPath("keys", "governance.key")}
 	operatorArguments := []string{"validator", kind, "--name", node.Name, "--operator-key", node.operatorKeyFile}
 	switch kind {
@@ -120,7 +140,6 @@ func (c *Cluster) writeChange(path string, present []*Node) *Node {
 	for _, signer := range signers {
 		runCommand(c.options.binary, "governance", "sign", path, "--key", signer)
 	}
-	return node
 }
 
 // replaceKey puts a new next.key into each home of the validator.
