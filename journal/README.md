@@ -67,6 +67,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The initial design and the measurements behind it](decisions/initial-design.md)
 - [An observer of lagging validators was ready](decisions/lagging-peers.md)
 - [The tail of the latency](decisions/latency-tail.md)
+- [Stalled leaders](decisions/stalled-leaders.md)
 - [Leader scoring](decisions/leader-scoring.md)
 - [Leases in blocks](decisions/leases-in-blocks.md)
 - [A state that exceeds the memory](decisions/large-state.md)

@@ -256,6 +256,3 @@ func (r *Replica) offerProposedPayload(leader chain.ValidatorIndex, proposal *wi
 		r.offerPayload(payloadOffer{leader, proposal.GetLeaderRound(), block.ID, proposal.PartHashes, proposal.Payload}, messageSize)
 	}
 }
-
-// IsLeading reports whether the other validators are about to send their confirmations to this node, or wait for its proposal.
-func (r *Replica) IsLeading() bool { return r.isRunning && r.core.IsLeading() }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/consensus/leases"
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -131,6 +132,58 @@ func TestOnlyTheFirstLeaderIsSkippedForTheLastBundle(t *testing.T) {
 			t.Errorf("%+v: rank %d led after %d dropped messages and with %d timeouts, expected no timeout",
 				test, rank, droppedCount, result.LeaderTimeoutCount)
 		}
+	}
+}
+
+func TestValidatorThatMissedABundleForwardsToTheNextLeaderToo(t *testing.T) {
+	t.Parallel()
+	for _, hasMissed := range []bool{false, true} {
+		scenario, getLeaders := newFailedTurnScenario(1)
+		var recipients, expected []chain.ValidatorIndex
+		scenario.script = func(r *run) {
+			var leaders []chain.ValidatorIndex
+			for round := chain.Round(failedRound - 3); round <= failedRound+1; round++ {
+				leaders = append(leaders, getLeaders(r, round)[0])
+			}
+			if expected = leaders[3:4]; hasMissed {
+				expected = leaders[3:]
+			}
+			subject := r.nodes[slices.IndexFunc(r.nodes, func(n *node) bool { return !slices.Contains(leaders, chain.ValidatorIndex(n.id)) })]
+			isInRound := func(round chain.Round) bool {
+				core := subject.replica.GetCore()
+				return core != nil && core.GetDAG().Start.Era == 1 && core.GetRound() == round
+			}
+			r.runWhen(func() bool { return subject.isRunning() && isInRound(failedRound-1) }, func() {
+				r.runAt(r.now+5*time.Millisecond, func() { subject.application.Submit("entry of the subject") })
+			})
+			r.dropsMessage = func(sender, receiver *node, message []byte) bool {
+				if sender == subject && message[0] == wire.KindForward && isInRound(failedRound) {
+					recipients = append(recipients, chain.ValidatorIndex(receiver.id))
+				}
+				return hasMissed && sender == subject && message[0] == wire.KindUnits && isInRound(failedRound-3)
+			}
+		}
+		if measureChecked(t, scenario, time.Second); !slices.Equal(recipients, expected) {
+			t.Errorf("hasMissed is %t: forwards went to %v, expected %v", hasMissed, recipients, expected)
+		}
+	}
+}
+
+func TestLeaderIsUrgentFromTwoRoundsBeforeItsTurn(t *testing.T) {
+	t.Parallel()
+	scenario, getLeaders := newFailedTurnScenario(1)
+	var urgencies []consensus.Urgency
+	scenario.script = func(r *run) {
+		subject := r.nodes[getLeaders(r, failedRound)[0]]
+		for round := chain.Round(failedRound - 2); round <= failedRound; round++ {
+			r.runWhen(func() bool {
+				return subject.isRunning() && subject.getStatus().Era == 1 && subject.getStatus().Round == round
+			}, func() { urgencies = append(urgencies, subject.replica.GetUrgency()) })
+		}
+	}
+	expected := []consensus.Urgency{consensus.UrgencyUpcoming, consensus.UrgencyLeading, consensus.UrgencyLeading}
+	if measureChecked(t, scenario, time.Second); !slices.Equal(urgencies, expected) {
+		t.Errorf("the urgencies are %v, expected %v", urgencies, expected)
 	}
 }
 
