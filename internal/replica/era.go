@@ -154,16 +154,20 @@ func (r *Replica) resumeCore() {
 
 func (r *Replica) beginCore(isSynchronized bool) {
 	r.isRunning = true
-	for index, standing := range r.core.GetDAG().Start.Standings {
-		if standing.Banned {
-			r.blockValidator(chain.ValidatorIndex(index))
-		}
-	}
+	r.blockBannedValidators(r.core.GetDAG().Start.Standings)
 	r.core.Begin(r.now, r.config.Store.GetLastCommit(), isSynchronized)
 	for index, waiting := range r.eraChange.futureMessages {
 		r.eraChange.futureMessages[index] = futureMessages{}
 		for _, encoded := range waiting.messages {
 			r.handleValidatorMessage(chain.ValidatorIndex(index), encoded)
+		}
+	}
+}
+
+func (r *Replica) blockBannedValidators(standings []chain.Standing) {
+	for index, standing := range standings {
+		if standing.Banned {
+			r.blockValidator(chain.ValidatorIndex(index))
 		}
 	}
 }
@@ -309,6 +313,11 @@ func (r *Replica) handleCheckpoint(peer chain.ValidatorIndex, checkpoint *chain.
 func (r *Replica) adoptCheckpoint(checkpoint *chain.Checkpoint) {
 	r.drainStages()
 	r.cancelCheckpointRequest()
+	// A validator that has missed a ban is the only one that the equivocator can still reach, and would serve it throughout its catch-up.
+	// The standings after an epoch's last block are those of another set.
+	if !checkpoint.Block.IsLastOfEpoch() {
+		r.blockBannedValidators(checkpoint.Block.NextStandings)
+	}
 	if r.isRunning && r.config.Store.GetLastCommit() == checkpoint.Certificate.Commit {
 		r.skipEraEnd(checkpoint)
 	} else {

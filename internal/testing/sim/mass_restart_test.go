@@ -74,3 +74,27 @@ func TestEraOfAResumptionEndsWithLeasesForAllActiveValidators(t *testing.T) {
 		t.Errorf("the era granted %d leases after %d lost requests, expected %d after some", grantCount, droppedCount, validatorCount)
 	}
 }
+
+func TestReturningValidatorBlocksABannedOneBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	const validatorCount, killTime, downtime = 7, firstGrantTime, 6 * time.Second
+	scenario := NewScenario(1, validatorCount)
+	scenario.AddAttacker(0, Attack{Behaviors: []string{"fork_bomb"}, Accomplices: []int{0}, ForksPerRound: validatorCount, Start: killTime + time.Second})
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{1}, Start: killTime, Duration: downtime}}
+	const checkTime = killTime + downtime + time.Second
+	droppedCount, isBlocked := 0, false
+	scenario.script = func(r *run) {
+		r.dropsMessage = func(sender, receiver *node, encoded []byte) bool {
+			isCatchUpResponse := encoded[0] >= transport.FirstCatchUpResponseKind && encoded[0] < transport.FirstOptionalKind
+			if receiver != r.nodes[1] || r.now > checkTime || (!isCatchUpResponse && sender != r.nodes[0]) {
+				return false
+			}
+			droppedCount++
+			return true
+		}
+		r.runAt(checkTime, func() { isBlocked = r.nodes[1].links[0].isBlocked && r.nodes[1].state == replica.StateCatchingUp })
+	}
+	if requireFault(t, runChecked(t, scenario), "fork_bomb"); droppedCount == 0 || !isBlocked {
+		t.Errorf("after %d dropped messages, the equivocator is blocked during the catch-up: %t, expected true after some", droppedCount, isBlocked)
+	}
+}
