@@ -49,6 +49,10 @@ without a gap of more than 0.5 s.
 - With that change, `membership` on 305 validators had a longest gap of 1,189 ms in one run of 180 s, against 712 and 818 ms for `fork-bomb` on other machines of that kind.
   The seconds in which validators left or joined had a p99 of 0.55 to 0.62 s. Those of a reinstatement of 40 or a rotation of 10 keys had 0.9 to 1.7 s, with rounds of about 200 ms for up to 4 s.
   After a reinstatement each validator made about 50 handshakes and served 2 MB to the new keys. After a rotation, the ten validators opened their stores again for 2 to 5 s, on ten machines whose other 40 validators probably set the round.
+- The handshakes were the cause. At 25 a second, five validators spend about half of their core on them, and a round has no such reserve. A validator in service now makes 10 a second.
+  One run each of `membership`, on one set of faster machines: the longest gap fell from 822 to 560 ms, and the p99 from 675 to 393 ms. `fork-bomb` had gaps of 238 to 775 ms and a p99 of 317 to 395 on such machines.
+  The price is that 51 validators which return together need 5 s for all their connections instead of 2. Above a network delay of 750 ms the rate is what it was.
+- The worst second that remained followed the last rotation, where ten nodes reopened their stores at full priority. They now do so at that of a start, which was not measured.
 - A joiner on real processes votes about 0.9 s after its activation.
 
 ## Limits

@@ -137,8 +137,24 @@ Each of the first four is a remedy for a missing link or a wrong clock at one no
 
 Until the median validator voted again, alternately, in seconds: 16.4, 11.6 and 14.5 before, and 11.7, 9.4 and 11.4 after.
 
+On the testbed's faster machines, `power-loss` was then final again after 11.3 s, and a node sent 310 queries to its 299 peers and no relayed one.
+
+### 125 validators on those cores
+
+That load showed what probably keeps 1,000 from recovering. The earlier build needed 57 s, and the one above 39 s once and over 60 s once:
+
+| cause | change |
+| --- | --- |
+| Handshakes starved the loop, which then saw no new connection and took the mesh for complete. | It asks the transport instead of counting notifications. |
+| A query was repeated every second on a connection that still carried the first. | The interval is 20 ms per validator. |
+| The first era ended before it had ordered the requests of all resumed validators. The next had no quorum of holders. | A resumed proposer waits for the requests of all active validators, for at most 12 blocks after those of a quorum. |
+| Each validator without a lease then queried all peers every second. The same follows any gap of 0.5 s while many return. | From 260 validators on, it does so every 2.6 s. |
+
+Together they gave 2.3 queries per pair instead of 5 to 15, and 38.5 s in one run, which is the cost of the connections themselves. None changes who may sign. `thousand` was not run again.
+
 | not built | why not |
 | --- | --- |
+| Keeping a resumption in the next era while the lease is unchanged | A disk image could then sign beside its original for longer. |
 | Refusing a crossed dial before TLS | It saves at most a tenth of the connection work, and a paused holder could delay its standby's connections. |
 | The start-up query as a datagram | A path needs a probe and its acknowledgment first, which cost as many packets as TCP's acknowledgments. |
 | A backoff for renewals | The first wave alone takes the testbed's cores for 2 s, and a node with a fast clock needs one every 7 s. |
