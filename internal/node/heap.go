@@ -21,8 +21,8 @@ const (
 	defaultHeapGoal = 128 << 20
 	// minGCPercent applies once the live heap is too large for the constant goal.
 	minGCPercent = 50
-	// minReplayGCPercent applies while the replay set takes much of the memory limit.
-	minReplayGCPercent = 25
+	// minReplayGCPercent and minReplayHeadroom apply while the replay set takes much of the memory limit.
+	minReplayGCPercent, minReplayHeadroom = 15, 24 << 20
 	// runtimeHeapMinimum is the smallest live heap that the runtime applies the percentage to.
 	runtimeHeapMinimum = 4 << 20
 	// memoryHeadroom is the runtime's allowance above the heap goal, for stacks, metadata and free pages.
@@ -132,13 +132,14 @@ func readHeapSizes() (liveBytes, rootBytes uint64) {
 	return samples[0].Value.Uint64(), samples[1].Value.Uint64() + samples[2].Value.Uint64()
 }
 
-// computeMemoryLimit returns the runtime's soft limit. The runtime does not see replayBytes, so they lower
-// it, but not so far that the collector would never stop.
+// computeMemoryLimit returns the runtime's soft limit. The runtime does not see replayBytes, so those beyond an eighth
+// of maxMemory lower it, but not so far that the collector would never stop.
 //
 // With a constant goal, the limit also bounds the memory until the next update. The percentage cannot: after
 // a collection it applies to a live heap that may have multiplied, and the update runs only after the sweep.
 func computeMemoryLimit(maxMemory, goal, liveBytes, replayBytes uint64) int64 {
-	limit := min(maxMemory, max(maxMemory-min(maxMemory, replayBytes), liveBytes*(100+minReplayGCPercent)/100+memoryHeadroom))
+	total := maxMemory + maxMemory/8
+	limit := min(maxMemory, max(total-min(total, replayBytes), liveBytes*(100+minReplayGCPercent)/100+minReplayHeadroom))
 	if goal != 0 {
 		limit = min(limit, max(goal, liveBytes*(100+minGCPercent)/100)+memoryHeadroom)
 	}

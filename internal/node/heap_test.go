@@ -27,8 +27,8 @@ func checkGoalAfterGrowth(t *testing.T) {
 func TestReplaySetLowersTheMemoryLimit(t *testing.T) {
 	// All sizes are in MiB.
 	for _, test := range []struct{ goal, live, replay, expected uint64 }{
-		{0, 40, 0, 192}, {0, 40, 25, 167}, {0, 80, 100, 140}, {0, 80, 300, 140}, {0, 160, 100, 192},
-		{96, 40, 25, 136}, {96, 40, 72, 120}, {96, 80, 0, 160}, {96, 80, 100, 140},
+		{0, 40, 24, 192}, {0, 40, 49, 167}, {0, 100, 100, 139}, {0, 100, 300, 139}, {0, 160, 100, 192},
+		{96, 40, 25, 136}, {96, 40, 96, 120}, {96, 80, 0, 160}, {96, 100, 100, 139}, {128, 120, 36, 180},
 	} {
 		if limit := computeMemoryLimit(192<<20, test.goal<<20, test.live<<20, test.replay<<20); limit != int64(test.expected<<20) {
 			t.Errorf("the limit for %+v is %d bytes", test, limit)

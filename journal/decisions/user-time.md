@@ -56,8 +56,9 @@ Four heap profiles had a live heap of 140 to 180 MB, so the collector ran agains
 | Each peer's datagram reader retained its last datagram while it waited. | 20 MB, and 7 in `fork-bomb` | It drops the reference. |
 | The 16 cached blocks kept their outcome trees. | 11 MB | Only the latest four keep them once the cache is over its capacity. |
 | A lagging validator decoded and logged up to 16 fetched payloads ahead, and further ones before it executed any. | 31 MB in the one lagging validator's profile | It decodes at most 3 MiB ahead of a missing payload or of the execution. |
+| Above 120 MiB of live heap, the replay set no longer lowered the runtime's limit. | 26 MiB at 20,000/s | Both now share 9/8 of the limit, down to 1.15 times the live heap plus 24 MiB for the runtime. |
 
-The last cause is inferred from that profile. In one local run each, a validator that was paused for 4 s peaked at 77 MB of live heap before and 65 after. With a limit of one byte, 200 simulator runs of three suites stayed live.
+The third cause is inferred from that profile. In one local run each, a validator that was paused for 4 s peaked at 77 MB of live heap before and 65 after. With a limit of one byte, 200 simulator runs of three suites stayed live.
 Heap profiles overstate what a process allocates before it sets the sampling rate, by about 14 MB here.
 
 ## What failed
