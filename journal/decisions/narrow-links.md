@@ -81,3 +81,6 @@ Those that did not fall behind kept voting on the same link.
 
 In `TestValidatorReturnsOverALinkWithoutSpaceForTwiceTheBroadcasts`, it votes 14 to 17 s after its restart in three seeds, and before it did not in 40 s. With 64 validators the times were the same.
 A lower factor for the probe was not tried again, since it had [interrupted the service](#not-fixed). Whole proposals that a leader sends directly have no second copy, so that issue remains in small networks.
+
+On the testbed, two runs of `burst` and two of `fork-bomb` then had a clean checker, at 17 and 20 blocks a second. Of the 20 slow validators, 14 failed a probe, and each of those voted again.
+They still fall behind at times, for up to 61 s of a run in all, and cannot vote during the burst, whose broadcasts nearly fill their links.
