@@ -174,6 +174,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A change of a node's role dropped the transfers that it had accepted](bugs/role-change-dropped-the-pool.md)
 - [A standby that connected first kept its validator from signing](bugs/standby-displaced-a-first-home.md)
 - [The second of two needed validators waited for another stall](bugs/second-resumption-waited-again.md)
+- [A validator with a fast clock served nothing for 30 s after a loss of data](bugs/fast-clock-after-a-loss-of-data.md)
 - [A restored archive sometimes catches up slowly](bugs/restored-archive-catches-up-slowly.md)
 - [`refused` beside `final` in one response](bugs/duplicates-in-a-request.md)
 - [A payload was taken for a frame of the block store](bugs/embedded-frames.md)

@@ -51,10 +51,15 @@ func (r *Replica) findReadPosition() (position freshness.Position, mayState bool
 
 func (r *Replica) advanceReads() {
 	finalHeight := r.reports.heights[chain.NetworkThreshold]
-	confirmedTime := r.reads.readIndex.GetConfirmedTime()
-	r.deadline = min(r.deadline, r.reads.readIndex.Advance(freshness.Step{
+	step := freshness.Step{
 		Now: r.now, WallTime: r.config.GetWallTime(), FinalHeight: finalHeight, NeedsRenewal: r.reads.tracker.NeedsRenewal(r.now),
-	}))
+	}
+	// The delay ends once the node is fresh, which a node with a fast clock only learns from a renewal.
+	if r.isReportDelayed() {
+		step.FinalHeight, step.IsHeightUnreported = r.getDurableHeight(chain.NetworkThreshold), true
+	}
+	confirmedTime := r.reads.readIndex.GetConfirmedTime()
+	r.deadline = min(r.deadline, r.reads.readIndex.Advance(step))
 	if !r.reports.state.IsInService() && r.reads.readIndex.GetConfirmedTime() != confirmedTime {
 		r.deadline = r.now
 	}

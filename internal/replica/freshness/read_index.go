@@ -85,6 +85,8 @@ type Step struct {
 	FinalHeight chain.Height
 	// NeedsRenewal asks for a later GetConfirmedTime.
 	NeedsRenewal bool
+	// IsHeightUnreported means that reads do not observe FinalHeight yet, so it only advances GetConfirmedTime.
+	IsHeightUnreported bool
 }
 
 // NewReadIndex returns the ReadIndex of config.Self.
@@ -179,7 +181,7 @@ func (r *ReadIndex) Advance(step Step) time.Duration {
 	if index := r.findConfirmedRequest(step.FinalHeight); index >= 0 {
 		confirmed := r.requests[index]
 		r.requests, r.confirmedTime = r.requests[index+1:], confirmed.wallTime
-		if confirmed.readSequence != 0 {
+		if confirmed.readSequence != 0 && !step.IsHeightUnreported {
 			r.config.Reads.ConfirmReads(confirmed.readSequence)
 		}
 	}

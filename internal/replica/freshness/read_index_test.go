@@ -20,6 +20,7 @@ type readFixture struct {
 	finalHeight                     chain.Height
 	readSequence, confirmedSequence uint64
 	needsRenewal                    bool
+	isHeightUnreported              bool
 	// needsOwnRenewal, if set, selects further nodes that renew.
 	needsOwnRenewal func(*ReadIndex) bool
 }
@@ -64,7 +65,7 @@ func (f *readFixture) runStep() {
 	}
 	for _, readIndex := range f.readIndexes {
 		needsRenewal := (f.needsRenewal && readIndex.config.Reads == ReadQueue(f)) || (f.needsOwnRenewal != nil && f.needsOwnRenewal(readIndex))
-		readIndex.Advance(Step{f.now, testkit.StartTime.Add(f.now), f.finalHeight, needsRenewal})
+		readIndex.Advance(Step{f.now, testkit.StartTime.Add(f.now), f.finalHeight, needsRenewal, f.isHeightUnreported})
 	}
 	f.now += stepDuration
 }
@@ -187,6 +188,16 @@ func TestRenewalGivesTheTimeOfItsNonce(t *testing.T) {
 	if confirmedAt := f.readIndexes[4].GetConfirmedTime().Sub(testkit.StartTime); confirmedAt != time.Second {
 		t.Errorf("the confirmed time is %s after the start, expected 1s", confirmedAt)
 	}
+}
+
+func TestUnreportedHeightConfirmsATimeButNoRead(t *testing.T) {
+	f := newReadFixture(t, 4, 3)
+	f.isHeightUnreported = true
+	if f.requireSequenceAfter(2*time.Second, 0); f.readIndexes[3].GetConfirmedTime() == 0 {
+		t.Error("the confirmed time is 0, expected that of a request")
+	}
+	f.isHeightUnreported = false
+	f.requireSequenceAfter(time.Second, 1)
 }
 
 func TestRequestAndQueryFloodsAreRateLimited(t *testing.T) {

@@ -41,6 +41,21 @@ func TestEveryNodeServesWithClocksThatAreWrongByADay(t *testing.T) {
 	}
 }
 
+func TestValidatorWithAFastClockServesSoonAfterALossOfData(t *testing.T) {
+	t.Parallel()
+	const lossTime, checkTime = 3 * time.Second, 12 * time.Second
+	scenario := NewScenario(1, 4)
+	scenario.Nodes[2].ClockError, scenario.MinDuration = time.Minute, checkTime+time.Second
+	scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{2}, Start: lossTime, Duration: time.Second}}
+	var state replica.State
+	scenario.script = func(r *run) {
+		r.scheduleAction(checkTime, func() { state = r.nodes[2].state })
+	}
+	if requireFault(t, runChecked(t, scenario), FaultWipeDisk); !state.IsInService() {
+		t.Errorf("node 2 is %s at %s, expected a state in service", state, checkTime)
+	}
+}
+
 func TestRightClocksNeedNoReadIndex(t *testing.T) {
 	t.Parallel()
 	scenario := NewScenario(1, 4)
