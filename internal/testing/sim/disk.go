@@ -21,6 +21,10 @@ func (f *activeFault) injectDiskError(target *node) func() {
 		target.disk.CrashAt(f.Operation)
 	}
 	return func() {
+		// The operation may have failed in a job whose result the process has not taken yet.
+		if target.diskFault == f && target.isRunning() && target.hasFailedOperation() {
+			f.stopAfterDiskError(target)
+		}
 		if target.diskFault == f {
 			target.diskFault = nil
 			target.disk.FailAt(0, nil)
