@@ -10,6 +10,8 @@ const (
 	// Each first connection and first response of a peer extends the formation by formationStep, to at most maxFormationLead from then.
 	formationStep    = 150 * time.Millisecond
 	maxFormationLead = 2 * time.Second
+	// maxUnpostponedBlockCount is the longest backlog that a validator downloads while it still connects.
+	maxUnpostponedBlockCount = 1024
 )
 
 // meshFormation tells slow connections from missing ones. While new peers keep arriving, repeated queries, relayed queries and
@@ -42,4 +44,12 @@ func (r *Replica) isMeshForming() bool {
 		}
 	}
 	return !r.hasReached(formation.activeUntil)
+}
+
+// mustPostponeDownload reports whether a long catch-up waits for the handshakes. Together they would take two-thirds
+// of every shared core when many validators return (journal/decisions/start-up.md).
+func (r *Replica) mustPostponeDownload() bool {
+	target := r.eraChange.target
+	return r.isValidator && !r.isStarted() && target != nil &&
+		target.Block.Height > r.config.Store.GetLastCommit().Height+maxUnpostponedBlockCount && r.isMeshForming()
 }

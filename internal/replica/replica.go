@@ -298,7 +298,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 func (r *Replica) advanceComponents() {
 	r.completeFinishedJobs()
 	r.handleDeferredEvents()
-	if r.err == nil {
+	if r.err == nil && !r.mustPostponeDownload() {
 		deadline, err := r.catchUp.Advance(r.now)
 		r.deadline = min(r.deadline, deadline)
 		r.recordFailure(err)
