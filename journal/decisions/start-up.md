@@ -158,3 +158,36 @@ Together they gave 2.3 queries per pair instead of 5 to 15, and 38.5 s in one ru
 | Refusing a crossed dial before TLS | It saves at most a tenth of the connection work, and a paused holder could delay its standby's connections. |
 | The start-up query as a datagram | A path needs a probe and its acknowledgment first, which cost as many packets as TCP's acknowledgments. |
 | A backoff for renewals | The first wave alone takes the testbed's cores for 2 s, and a node with a fast clock needs one every 7 s. |
+
+## What remains, on 300 validators
+
+Shortened runs on the testbed's faster machines, one each.
+
+**`power-loss`: 10.9 s against 10.** In a run of 11.3 s, the median node had opened its stores after 2.5 s, had a quorum of connections after 6.4, resumed after 8.7 and saw a final block after 10.7.
+The cores are saturated for 6.6 s and half idle afterwards. So the rest is the 2 s for the remaining peers, which guard against disk images, and the first rounds of a bare quorum.
+A validator with a high load opens more slowly: five on 4 cores at 45,000/s needed 9 s, because each replays up to 1,024 blocks.
+
+A busy node completed all its handshakes at about the same time, so we limited those in progress, to reach the quorum earlier. Seconds from the open stores to voting,
+for 300 validators on 32 cores with 150 µs per packet, in three alternating runs:
+
+| dials and inbound handshakes in progress | seconds | result |
+| --- | --- | --- |
+| 32, and no limit | 12.2, 10.8, 9.7 | Shipped |
+| 32 and 24 | 11.7, 10.4, 9.7 | 10.85 instead of 10.91 s on the testbed |
+| 12 and 8 | 11.1, 10.3, 8.9 | At round trips of 300 ms it would allow 13 dials a second, so a restart would take over 20 s. |
+
+**`catch-up-storm`: the live p99 rises 1.35 times, against 1.25.** The runs have an absence of 97 s instead of 250:
+
+| build | p99 while away and returning, ms | highest median of a second, ms | last vote, s |
+| --- | --- | --- | --- |
+| Servers without their rate limit, by a bug | 446, 1,003 | 791 | 30.2 |
+| With the limit, and a returning node blocks banned validators at the first checkpoint | 507, 681 | 576 | 24.2 |
+| Also, a backlog of over 1,024 blocks waits for a quorum of connections | 411, 557 | 405 | 21.9 |
+
+In the first run, 20 banned fork bombers could reach only the returning nodes, and the slowest of those answered 650 requests during its own catch-up.
+The last row delays the median vote by 2.5 s. Its download took 10 s at the servers' 176 MiB/s, so the full absence would have taken about 32 s in all. The limit is now 240 MiB/s, for an estimated 26 s.
+The two targets conflict on shared cores: the handshakes, the download and the execution of 750,000 transfers take an estimated 7 s of each core, a quarter of the 30 s, while barely a quorum votes.
+
+**`burst-failure`:** the last validator voted after 25.5 s, and the p99 was 2.96 s. The median one opened its stores 4 s after its start, and voted 10 s later.
+
+**`fork-bomb`:** a crashed validator voted again after at most 4.9 to 6.8 s in eight runs, and 10.0 s in one, whose log was not kept.
