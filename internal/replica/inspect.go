@@ -79,6 +79,10 @@ func (r *Replica) GetStatus() Status {
 	if r.reports.state == "" {
 		status.State = StateCatchingUp
 	}
+	// An era change since the last Advance may have given the signing lease to another home.
+	if status.State == StateVoting && !r.signing.MaySign() {
+		status.State, status.Reason = StateObserving, status.Lease.Reason
+	}
 	status.LogBytes = r.GetLogBytes()
 	if !r.isFollower() {
 		// During catch-up the core may belong to an earlier era, whose rounds say nothing of this one.

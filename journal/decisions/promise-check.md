@@ -49,8 +49,8 @@ The checker takes each epoch's set from what the scenario proposed, not from the
 
 ## Results under load and faults
 
-Networks of 4 to 10 validators ran three at a time on four cores, although each asks for three. `historycheck` made 60 runs and `promisecheck` 36, and a failing seed was not run again to get a pass.
-Thirty of the runs alone had 388,000 calls, 955,000 ordered transfers and 13,500 proofs. **None showed a lost transfer, a wrong response, a fork or a double signature.** Nine runs failed:
+Networks of 4 to 10 validators ran three at a time on four cores, although each asks for three. `historycheck` made 67 runs and `promisecheck` 38, and a failing seed was run again only after a fix.
+Thirty of the runs alone had 388,000 calls, 955,000 ordered transfers and 13,500 proofs. **None showed a lost transfer, a wrong response, a fork or a double signature.** Ten runs failed:
 
 | run | finding | result |
 | --- | --- | --- |
@@ -59,9 +59,10 @@ Thirty of the runs alone had 388,000 calls, 955,000 ordered transfers and 13,500
 | `wrong-clocks` 20102 | [A standby kept a launch from starting](../bugs/standby-displaced-a-first-home.md). | Fixed |
 | `random-with-clocks` 30105 | [The second of two needed validators waited for another stall](../bugs/second-resumption-waited-again.md). | Fixed |
 | `random-with-clocks` 50105 | [A validator with a fast clock served nothing for 30 s after a loss of data](../bugs/fast-clock-after-a-loss-of-data.md). One resend also ended as in `random` 20104. | Fixed |
+| The same after that fix | One status of a former lease holder was `voting` in the first era of the next holder, while its log shows the role `standby` from the start of that era. One resend also ended as in `random` 20104. | Fixed: `TestFormerLeaseHolderDoesNotReportVoting` |
 | `restores` 604, `validator-changes` 20110 | An archive took 11 and 12 s to catch up, [with a snapshot interval of 4 and 8](../bugs/restored-archive-catches-up-slowly.md). | Known issue |
 | `narrow-link` | The validator voted late. | Known issue |
-| `random` 20104 | One resend at an archive that had just started ended as `unknown` when its 0.3 s expired. A concurrent read took 0.7 s, and the next resends were final. | A time limit of the checker, on overloaded cores |
+| `random` 20104 | One resend at an archive that had just started ended as `unknown` when its 0.3 s expired. A concurrent read took 0.7 s, and the next resends were final. | Probably the overloaded cores; the cause is not established |
 
 ## The earlier cases
 
