@@ -86,6 +86,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Floods of small packets](decisions/packet-floods.md)
 - [Payloads in parts, ahead of their proposals](decisions/payload-parts.md)
 - [Equal payments got each other's results](decisions/payment-attribution.md)
+- [Holding 200,000 transfers a second](decisions/peak-rate.md)
 - [The peer send path](decisions/peer-send-path.md)
 - [Three ways around the pool's limits](decisions/pool-limits.md)
 - [The pool without nonces](decisions/pool-without-nonces.md)
@@ -403,6 +404,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A home of the previous release did not start on a full disk](bugs/upgrade-on-a-full-disk.md)
 - [The upgrade trusted adopted blocks without evidence](bugs/upgrade-trusted-blocks-without-evidence.md)
 - [An upgrade with a lost ledger hid intact blocks](bugs/upgrade-with-a-lost-ledger.md)
+- [A validator that had missed a few rounds never returned to a fast chain](bugs/validator-served-as-an-observer.md)
 - [A wallet failed every payment after an outage](bugs/wallet-deadlock-at-the-skip-limit.md)
 - [An observer never left a wrong advertised address](bugs/wrong-advertised-address.md)
 - [A zeroed batch file was trusted if the era began during a registration](bugs/zeroed-log-after-a-registration.md)

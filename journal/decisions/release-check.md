@@ -19,6 +19,8 @@ A checker that had written none of the code (a model) followed the README, the c
 | Input files | About 240 variants of account lists, payment lists, genesis, configuration, proof, change and key files, with other encodings, separators and number formats | None was misread, and none caused a crash. |
 | Repeated code | A search for six or more equal lines | Only generated code, the public copies of constants, set-ups of tests, and helpers of the two black-box checkers |
 
+The README's commands, the installations, the upgrade and the manual's procedures were repeated at "Record the slow validators' return on the testbed", without a failure.
+
 ## Bugs
 
 - [Retired keys misled both clients](../bugs/retired-keys-proved-new-results.md#a-second-attempt) in six ways.
@@ -32,6 +34,7 @@ A checker that had written none of the code (a model) followed the README, the c
 On two cores of a machine with up to 100 runnable threads, `go test ./...` took 6 min 45 s with the dependencies in the build cache, and 7 min 42 s with an empty cache.
 Of its 800 s of CPU time, 290 s are the build, 220 s the simulator, 52 s `cmd/bulrush` and 33 s the ledger. The profiles of the six largest in-process packages are flat.
 Only one sweep had no sample yet: the interruptions of a migration, whose package fell from 15 s to 3 s. The cores are 87% busy, so shorter waits could gain at most a minute.
+The repetition took 8 min 49 s with an empty cache. New tests add about 20 s; the unchanged simulator tests were 26% slower, probably because of the machine's other load.
 
 ## Known issues that stay
 
