@@ -49,7 +49,7 @@ The checker takes each epoch's set from what the scenario proposed, not from the
 
 ## Results under load and faults
 
-Networks of 4 to 10 validators ran three at a time on four cores, although each asks for three. `historycheck` made 67 runs and `promisecheck` 38, and a failing seed was run again only after a fix.
+Networks of 4 to 10 validators ran three at a time on four cores, although each asks for three. `historycheck` made 77 runs and `promisecheck` 40, and a failing seed was run again only after a fix.
 Thirty of the runs alone had 388,000 calls, 955,000 ordered transfers and 13,500 proofs. **None showed a lost transfer, a wrong response, a fork or a double signature.** Ten runs failed:
 
 | run | finding | result |
