@@ -58,12 +58,14 @@ func (r *Replica) broadcastPlannedPart() {
 // more closely would fall with each small one.
 func (r *Replica) getPartLimit() int {
 	blockLimit, round := min(r.core.GetPayloadLimit(), r.config.Application.GetPayloadWindow()), r.core.GetRound()
-	limit := blockLimit / min(disseminatorCount, r.validators.Len())
+	// A block must hold a full part of each disseminator, or one of them expires in each round of an overload.
+	limit := max(0, blockLimit/min(disseminatorCount, r.validators.Len())-citedPartOverhead)
 	if !r.streaming.isActive {
 		return limit
 	}
 	// With few entry nodes, one disseminator gets all entries. A hostile one is in only some rounds.
-	return max(limit, min(r.payloads.parts.computeLargestShare(round, blockLimit), r.payloads.parts.computeLargestShare(round-1, blockLimit)))
+	share := min(r.payloads.parts.computeLargestShare(round, blockLimit), r.payloads.parts.computeLargestShare(round-1, blockLimit))
+	return max(limit, share-citedPartOverhead)
 }
 
 // computeLargestShare returns the bytes of blockLimit that correspond to the largest part of round, or 0 if its parts are small.

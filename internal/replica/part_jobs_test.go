@@ -89,3 +89,24 @@ func TestJoinWaitsForTheQueuedCheckOfItsPart(t *testing.T) {
 		t.Errorf("the payload is %+v, expected one with %d verified bytes", entry.payload, len(cited.encoded))
 	}
 }
+
+func TestBlockHoldsAFullPartOfEachDisseminator(t *testing.T) {
+	const lengthPrefixSize = 3
+	f := newRelayFixture(t)
+	f.streaming.isActive = true
+	round := f.core.GetRound()
+	for _, partRound := range []chain.Round{round - 1, round} {
+		for sender := range chain.ValidatorIndex(disseminatorCount) {
+			limit := f.getPartLimit()
+			added := f.addEntryPart(sender+1, partRound)
+			encoded := testkit.NewPayload(testkit.PadEntry(fmt.Sprint(sender, "/", partRound), limit-lengthPrefixSize)).GetBytes()
+			if added.encoded, added.hash = encoded, chain.HashPayload(encoded); len(encoded) < limit-lengthPrefixSize {
+				t.Fatalf("the part has %d bytes, expected about %d", len(encoded), limit)
+			}
+		}
+	}
+	f.buildWithParts(&consensus.BuildRequest{Round: round, Parent: f.core.GetHead()}, f.core.GetPayloadLimit())
+	if count := len(f.streaming.partHashes); count != disseminatorCount {
+		t.Errorf("the proposal cites %d full parts, expected %d", count, disseminatorCount)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	lateCitationRounds = 2
 	// Another's part may have foreignPartFactor times the limit of an own one, since validators estimate the load differently.
 	foreignPartFactor = 2
+	// citedPartOverhead is the space that a part takes in a block beside its own bytes.
+	citedPartOverhead = 2 * application.MaxJoinOverhead
 )
 
 type selectionState struct {
@@ -89,7 +91,7 @@ func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) 
 	state.partHashes, state.remainder = nil, nil
 	var payloads []application.Payload
 	for _, stored := range r.payloads.parts.sortByRound() {
-		size := len(stored.encoded) + 2*application.MaxJoinOverhead
+		size := len(stored.encoded) + citedPartOverhead
 		if !r.isCitable(stored, request.Round) || !r.isAvailable(stored) || size > maxBytes || len(payloads) == wire.MaxPartCount ||
 			slices.Contains(state.partHashes, stored.hash) {
 			continue
