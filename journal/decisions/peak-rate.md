@@ -27,6 +27,19 @@ Three runs per row. Rows with the same VM ran alternately, and each row adds to 
 | the queue for parts | 1 | 60 s | 171, 190, 194 | infinite: they sent 87 to 98% |
 | the generator's queues | 2 | 30 s | 183, 205, 204 | 13.0, 1.38, 0.83 |
 | uncharged waits | 2 | 30 s | 205, 203, 202 | 0.66, 0.38, 0.40 |
+| the same | 3 | 60 s | 156, 200, 166 | infinite (P11), 0.71, 23.1 |
+| four full parts per block | 4 | 50 s | 171, 200, about 130 | 23.7, 5.4, not finished |
+
+The processors of VMs 3 and 4 waited 19 to 466 s per run for their host, and those of VM 2 under 18 s. So the target is met in short runs on a quiet machine, and in one of six longer runs.
+
+## Saturation
+
+On VM 3 a network that had once filled its pools stayed at 9 blocks a second of 17,000 transfers, where 23,000 fit. Each of the four parts could take a quarter of the block, but a citation adds 64 bytes.
+So the fourth part never fitted, and was built, sent and checked in vain. With 280,000 a second offered, that build ordered 149,000 to 160,000. With the overhead subtracted, it ordered about 180,000 and 185,000 on VM 4,
+and 100,000 in a run that waited 248 s for its host. The two builds did not run on the same VM.
+
+What stands in the way: a saturated network is still slower than the 211,000 a second that the API's budget enforced by charging the waits, so a backlog drains slowly or not at all.
+Validators then use 3 of their 4 cores, refuse about 100,000 resends a second, and the loop builds for a third of the time. Smaller pools, and a build that does not scan the whole pool, are the next things to try.
 
 ## Options
 
@@ -42,4 +55,4 @@ and each difference has a standard error of 6,000.
 
 A second such build, offered 260,000 or 300,000, switched between the API's budget, a threefold one and uncharged waits, and again doubled the pools half of the time. All six runs degraded, five of them to 150,000 a second or less,
 with over 300,000 waiting submissions. The budget had been the admission control. I infer that transfers which wait for seconds are hedged and then take space in several parts, and each round scans the whole pool.
-So the budget itself stays as it is.
+So the budget itself stays as it is. The [fourth part](#saturation), which I found later, explains some of that loss.
