@@ -67,3 +67,4 @@ We had expected the disk to matter, since a sync lasts 8 ms. It is the other fou
 ## Question for the changes
 
 What does each change that follows from this table gain at full size? Six sets run the candidates, each beside its parent on the same machines.
+Four further sets push the result to its limits, with the scenarios of overload, floods, partitions and long absences.
