@@ -68,3 +68,5 @@ We had expected the disk to matter, since a sync lasts 8 ms. It is the other fou
 
 What does each change that follows from this table gain at full size? Six sets run the candidates, each beside its parent on the same machines.
 Four further sets push the result to its limits, with the scenarios of overload, floods, partitions and long absences.
+The last runs use six sets: three compare the result with 2bb55a1, and three run the other scenarios. `national`, `thousand` and `worldwide` share their machines, and a seventh set runs an hour's soak.
+We predict a p99 near 0.3 s in `national`, 2 to 4 s in its burst, and 1.5 s in `thousand`, if the machines are of the faster kind.
