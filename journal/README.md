@@ -179,6 +179,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A restored archive sometimes catches up slowly](bugs/restored-archive-catches-up-slowly.md)
 - [`refused` beside `final` in one response](bugs/duplicates-in-a-request.md)
 - [A payload was taken for a frame of the block store](bugs/embedded-frames.md)
+- [Eras shorter than a round trip](bugs/eras-shorter-than-a-round-trip.md)
 - [Equal payments were still both reported as applied](bugs/equal-payments-without-a-proof.md)
 - [Blocks before a gap lost their proof after each start](bugs/evicted-certificate-before-a-gap.md)
 - [`transfer.js` hid a payment, or reported one payment four times](bugs/example-pays-twice.md)

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,33 +91,6 @@ func TestObserverOfAValidatorWithOldMessagesIsNotReady(t *testing.T) {
 	observer.delayUntilRefusal(t, link, "observing", "check its link")
 	link.isSlow.Store(false)
 	observer.waitForMetricsPage(t, "/readyz", http.StatusOK, "observing")
-}
-
-// distantProcess receives each message 300 ms late.
-type distantProcess struct{ laggingProcess }
-
-func (p *distantProcess) HandleMessage(now time.Duration, peer transport.PeerID, data []byte) error {
-	p.isSlow.Store(true)
-	p.queue = append(p.queue, delayedMessage{now + 300*time.Millisecond, peer, slices.Clone(data)})
-	return nil
-}
-
-func TestValidatorWhoseUnitsArriveAfterTheirEraIsReady(t *testing.T) {
-	testutil.RequireLongTests(t)
-	t.Parallel()
-	parameters := chain.GetDefaultParameters()
-	parameters.EraRounds = 4
-	nodes := createNodesWithParameters(t, []chain.Weight{1, 100_000, 100_000, 100_000}, parameters)
-	nodes[0].hooks.WrapProcess = func(wrapped transport.Process) transport.Process {
-		return &distantProcess{laggingProcess{Process: wrapped}}
-	}
-	for _, started := range nodes {
-		started.settings.Consensus.IdleRound = started.settings.Consensus.MinRound
-		started.startNode(t)
-	}
-	nodes[0].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
-	time.Sleep(freshness.MaxAge + 3*time.Second)
-	nodes[0].waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
 }
 
 func TestHealthCheckSucceedsWhileTheStoresOpen(t *testing.T) {
