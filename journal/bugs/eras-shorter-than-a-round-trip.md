@@ -8,4 +8,4 @@ Only an unbroken stream of proposals keeps such a validator in the live rounds. 
 **Not fixed.** The node would have to hold the live messages of several eras while it catches up. With the defaults an era lasts at least 16 rounds, and 2 s unless it ends an epoch, so the case needs a very small `era_rounds`.
 
 **Tests.** The old test depended on the machine never pausing. Its replacement runs in the simulator, checks the state every 100 ms instead of twice, and asserts that the eras are shorter than the delay.
-A second test restarts the validator, and is an expected failure.
+It adds the delay only after the start, because the simulator delays both directions, and a start then meets the same bug. A second test restarts the validator, and is an expected failure.

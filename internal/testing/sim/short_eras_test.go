@@ -32,8 +32,10 @@ func measureDistantValidator(t *testing.T, start time.Duration, faults ...Fault)
 		r.runAt(end-sampleInterval, func() { eraCount += int(r.nodes[1].getStatus().Era) })
 		for at := start; at < end; at += sampleInterval {
 			r.runAt(at, func() {
-				if r.nodes[0].getStatus().State != replica.StateVoting {
+				if state := r.nodes[0].getStatus().State; state == replica.StateCatchingUp {
 					unreadyDuration += sampleInterval
+				} else if state != replica.StateVoting {
+					t.Errorf("state is %s at %s, expected voting or catching_up", state, at)
 				}
 			})
 		}
