@@ -150,7 +150,7 @@ That load showed what probably keeps 1,000 from recovering. The earlier build ne
 | The first era ended before it had ordered the requests of all resumed validators. The next had no quorum of holders. | A resumed proposer waits for the requests of all active validators, for at most 12 blocks after those of a quorum. |
 | Each validator without a lease then queried all peers every second. The same follows any gap of 0.5 s while many return. | From 260 validators on, it does so every 2.6 s. |
 
-Together they gave 2.3 queries per pair instead of 5 to 15, and 38.5 s in one run, which is the cost of the connections themselves. None changes who may sign. `thousand` was not run again.
+Together they gave 2.3 queries per pair instead of 5 to 15, and 38.5 s in one run, which is the cost of the connections themselves. None changes who may sign. `thousand` was not run again with so late a start.
 
 | not built | why not |
 | --- | --- |

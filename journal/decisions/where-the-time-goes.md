@@ -70,3 +70,61 @@ What does each change that follows from this table gain at full size? Six sets r
 Four further sets push the result to its limits, with the scenarios of overload, floods, partitions and long absences.
 The last runs use six sets: three compare the result with 2bb55a1, and three run the other scenarios. `national`, `thousand` and `worldwide` share their machines, and a seventh set runs an hour's soak.
 We predict a p99 near 0.3 s in `national`, 2 to 4 s in its burst, and 1.5 s in `thousand`, if the machines are of the faster kind.
+
+## After
+
+The commit "Record the peak rate in longer runs and in saturation", with the same method and durations, one run each. **These machines are the faster kind** (Zen 5), so the two tables do not show the changes' gain,
+and the ratios to the slower machines' limit are too low. The burst's run is invalid, since five fork bombers sent under 95% of their schedule.
+
+| | `fork-bomb`, 3,000/s | `burst`, 15,000/s |
+| --- | --- | --- |
+| **Total**, and times the limit | | |
+| Typical transfer | 168 ms, 2.0 | 440 ms, 2.4 |
+| p99 | 362 ms, 3.7 | 1.5 s, 6.9 |
+| Median round | 50 ms, 1.6 | 114 ms, 1.6 |
+| **Phases**, ms after the broadcast: half of the machines / 90% / the last | | |
+| The proposal is decoded | 19 / 44 / 450 to 600 | 44 / 119 / 620 |
+| The confirmation is synced and sent | 26 / 62 / 180 | 61 / 180 / 510 |
+| Signatures are checked, and the block is executed | 40 / 78 / 195 | 91 / 250 / 640 |
+| The block is durably final | 130 / 193 / 2,300 to 2,600 | 303 / 505 / 1,800 |
+| The 201st validator confirms, and the next leader broadcasts | 29 and 49 | 68 and 114 |
+| **A transfer**, ms: until its proposal + its first proof + the checked result | | |
+| Typical | 55 + 99 + 10 | 158 + 261 + 26 |
+| Slowest 1% | 185 + 140 + 19 to 54 | 1,380 + 360 + 48 |
+| **Machines**, until 90% have confirmed | | |
+| Computing: honest validators, and the rest | 38%, 7% | 46%, 6% |
+| Sending and receiving | 10.5% | 11% |
+| Disk: in the kernel, and waiting | 5%, 0.4% | 4%, 0.2% |
+| Taken by the hypervisor | 8% | 10% |
+| Waiting for the proposal, and for the others | 5%, 27% | 3%, 19% |
+| **Why the last tenth was last** | | |
+| One of the 11 machines with the least idle time | 61% | 70% |
+| It has this round's leader or the next | 15% | 9% |
+| Waiting for shards | 12% | 10% |
+
+Pairs on the same fast machines, one shortened run each, give the gains. A machine's speed changes by a tenth and more between runs, so each is uncertain.
+
+| change | before | after |
+| --- | --- | --- |
+| [Stalled leaders](stalled-leaders.md): p99 of `fork-bomb` on two sets, ms | 386, 395 | 283, 293 |
+| [One spare shard](shard-repair.md): p50 and p99 of `burst`, ms | 270, 669 | 240, 566 |
+
+## What stands in the way
+
+- **The collector** takes 20 of 50 ms, nearly all of it the 17.5 ms that the limit allows for reading 219 messages. [Aggregators](aggregation.md) pay only from 432 validators on.
+- **The slowest 1% now mostly miss proposals:** 1.5 instead of 0.6. We infer that their entry nodes are on the machines without idle time, which lag by hundreds of ms. Clients do not yet avoid such nodes before a hedge.
+- **The burst has little reserve.** A tenth of the machines have under 6% of idle time. With seed 3 the p99 per second mostly stayed under 1.3 s for 75 s, and then a backlog raised it to 3.4 s; we did not trace why.
+  Losing 8 machines leaves only the slowest as a quorum, and 11,700/s. A cut in [user time](user-time.md) by a third was tried, and gave 6%.
+- **Predictions.** `national` had 0.35 s and `thousand` 1.3 s, as predicted. The national burst had 9 s instead of 2 to 4, because it orders only 58,800/s while validators use 0.4 of their cores.
+- **Simulated attacks.** The seeds 910044, 910076 and 910095 resumed late. The build before these changes fails only the second, and was not run on the other 97, so a regression is possible.
+- A run of `partition` with real routes was invalid: the faults took 4 to 10 s to reach all machines, so the checker also saw a minority finalize. No transfer was lost, and the emulated run was clean.
+
+## Resources
+
+Per honest validator, with IFMA, without the kernel's tunnel. The disk figures are those of [the earlier runs](network-results.md#the-measurements-behind-the-hardware-table).
+
+| load | cores, mean and highest | sent Mbit/s, mean and highest | peak MiB |
+| --- | --- | --- | ---: |
+| `fork-bomb` | 0.08, 0.13 | 11, 14 | 182 |
+| `burst`, at 15,000/s | 0.10, 0.14 | 17, 32 | 235 |
+| `national`, at 57,600/s | 0.40 | 69 | 752 |
