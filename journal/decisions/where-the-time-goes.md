@@ -111,10 +111,10 @@ Pairs on the same fast machines, one shortened run each, give the gains. A machi
 
 ## What stands in the way
 
-- **The collector** takes 20 of 50 ms, nearly all of it the 17.5 ms that the limit allows for reading 219 messages. [Aggregators](aggregation.md) pay only from 432 validators on.
+- **The collector** takes 20 of 50 ms, against the 17.5 ms that the limit allows for reading 219 messages. [Aggregators](aggregation.md) pay only from 432 validators on.
 - **The slowest 1% now mostly miss proposals:** 1.5 instead of 0.6. We infer that their entry nodes are on the machines without idle time, which lag by hundreds of ms. Clients do not yet avoid such nodes before a hedge.
 - **The burst has little reserve.** A tenth of the machines have under 6% of idle time. With seed 3 the p99 per second mostly stayed under 1.3 s for 75 s, and then a backlog raised it to 3.4 s; we did not trace why.
-  Losing 8 machines leaves only the slowest as a quorum, and 11,700/s. A cut in [user time](user-time.md) by a third was tried, and gave 6%.
+  After the loss of 8 machines it ordered 11,700/s, presumably because a quorum then needs the slowest ones. A cut in [user time](user-time.md) by a third was tried, and gave 6%.
 - **Predictions.** `national` had 0.35 s and `thousand` 1.3 s, as predicted. The national burst had 9 s instead of 2 to 4, because it orders only 58,800/s while validators use 0.4 of their cores.
 - **Simulated attacks.** The seeds 910044, 910076 and 910095 resumed late. The build before these changes fails only the second, and was not run on the other 97, so a regression is possible.
 - A run of `partition` with real routes was invalid: the faults took 4 to 10 s to reach all machines, so the checker also saw a minority finalize. No transfer was lost, and the emulated run was clean.
