@@ -1,31 +1,48 @@
 package node
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// A power loss may leave a reported block in the write-ahead log only.
+// readStoredHeight returns the last block that a stopped node can execute without its write-ahead log.
+func (n *testNode) readStoredHeight(t *testing.T) chain.Height {
+	opened, err := home.Open(n.directory)
+	testutil.RequireNoError(t, err)
+	state, err := openState(t.Context(), opened, sigverify.New())
+	testutil.RequireNoError(t, err)
+	store, err := state.openStore(state.ledger, blockstore.Config{})
+	testutil.RequireNoError(t, errors.Join(err, state.Close(), opened.Close()))
+	return store.GetLastCommit().Height
+}
+
+// A power loss may leave a reported block in the write-ahead log only, but no block of an earlier era.
+// So the transfer follows the grant of the lease, which is the last reason for the era to end.
 func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
 	t.Parallel()
-	only, backup := createNodes(t, 1)[0], t.TempDir()
+	parameters := chain.GetDefaultParameters()
+	parameters.EraRounds = 2048
+	only := createNodesWithParameters(t, []chain.Weight{1}, parameters)[0]
 	stopNode := only.startNode(t)
-	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
-	stopNode()
-	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(only.directory)))
-	stopNode = only.startNode(t)
-	only.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+	only.waitForRole(t, "holder", 0)
+	activePath := only.getBlockFilePath("0000000000000001.active")
+	syncedBlocks, err := os.ReadFile(activePath)
+	testutil.RequireNoError(t, err)
 	result := requireFinalTransfer(t, only.newClient(t, "http", nil), only.key)
 	stopNode()
-	for _, name := range []string{home.BlocksDirectory, home.LedgerDirectory} {
-		path := filepath.Join(only.directory, name)
-		testutil.RequireNoError(t, os.RemoveAll(path))
-		testutil.RequireNoError(t, os.CopyFS(path, os.DirFS(filepath.Join(backup, name))))
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(activePath, syncedBlocks, 0o600),
+		os.RemoveAll(only.getBlockFilePath("certificate")), os.RemoveAll(filepath.Join(only.directory, home.LedgerDirectory))))
+	if storedHeight := only.readStoredHeight(t); storedHeight >= result.Height {
+		t.Fatalf("the store ends at height %d, expected it to lack block %d", storedHeight, result.Height)
 	}
 	summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	if err != nil || summary.Height < result.Height || summary.Accounts.Count != 3 {
