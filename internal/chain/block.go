@@ -17,7 +17,7 @@ const (
 	MaxBlockChangesSize = 128 << 10
 )
 
-// A block's flags are one varint: these bits, with the rules version above them.
+// A block's flags are one varint: these bits, with the layout above them.
 const (
 	flagLastOfEra          = 1 << 0
 	flagActivatesNextRules = 1 << 1
@@ -25,6 +25,11 @@ const (
 	// flagLastOfEpoch is above the rules version.
 	flagLastOfEpoch = 1 << 32
 )
+
+// revisionShift positions a block's revision, its rules version minus its layout, in the top byte of the encoded height.
+// Clients refuse an unknown layout but ignore the revision, so a version that only concerns nodes needs no new client.
+// Between nodes the layout is the rules version itself, so that an outdated node refuses the block.
+const revisionShift = 56
 
 // Standing is a validator's state in the leader schedule of one era.
 type Standing struct {
@@ -99,8 +104,10 @@ func (b *Block) GetNextRules() RulesVersion {
 	return b.Rules
 }
 
-func (b *Block) encodeFlags() uint64 {
-	flags := uint64(b.Rules) << flagBitCount
+func (b *Block) getHeaderLayout() RulesVersion { return min(b.Rules, latestHeaderLayout) }
+
+func (b *Block) encodeFlags(layout RulesVersion) uint64 {
+	flags := uint64(layout) << flagBitCount
 	if b.IsLastOfEra() {
 		flags |= flagLastOfEra
 	}
@@ -135,9 +142,9 @@ func (b *Block) EstimateListsSize() int {
 
 func (b *Block) hasNextLeases() bool { return b.Rules >= RulesVersion2 && b.IsLastOfEra() }
 
-// Append appends the canonical encoding: the header, NextLeases and Changes.
+// Append appends the canonical encoding: the header's fields, NextLeases and Changes.
 func (b *Block) Append(buffer []byte) []byte {
-	buffer = appendLeases(b.AppendHeader(buffer), b.NextLeases)
+	buffer = appendLeases(b.appendFields(buffer, b.Rules), b.NextLeases)
 	if b.IsLastOfEpoch() {
 		buffer = codec.AppendPrefixed(buffer, b.Changes)
 	}
@@ -146,9 +153,13 @@ func (b *Block) Append(buffer []byte) []byte {
 
 // AppendHeader appends the bytes that ID hashes.
 func (b *Block) AppendHeader(buffer []byte) []byte {
+	return b.appendFields(buffer, b.getHeaderLayout())
+}
+
+func (b *Block) appendFields(buffer []byte, layout RulesVersion) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(b.Era))
 	buffer = append(buffer, b.EraID[:]...)
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(b.Height))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(b.Rules-layout)<<revisionShift|uint64(b.Height))
 	buffer = append(buffer, b.Parent[:]...)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(b.Round))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(b.Proposer))
@@ -158,7 +169,7 @@ func (b *Block) AppendHeader(buffer []byte) []byte {
 	for _, evidence := range b.Evidence {
 		buffer = evidence.Append(buffer)
 	}
-	buffer = binary.AppendUvarint(buffer, b.encodeFlags())
+	buffer = binary.AppendUvarint(buffer, b.encodeFlags(layout))
 	if b.IsLastOfEpoch() {
 		buffer = codec.AppendCount(append(append(buffer, b.NextEpochHash[:]...), b.ChangesHash[:]...), len(b.NextStandings))
 	}
@@ -193,7 +204,10 @@ func (b *Block) AppendSignatureChecks(checks []SignatureCheck, network *Network)
 
 // ReadBlock reads and seals one block. It checks no signatures.
 func ReadBlock(reader *codec.Reader, network *Network) *Block {
-	block := ReadBlockHeader(reader, network)
+	block, layout := readBlockFields(reader, network, LatestRulesVersion)
+	if layout != block.Rules {
+		reader.Failf("block at height %d has the revision %d, expected 0", block.Height, block.Rules-layout)
+	}
 	if block.hasNextLeases() {
 		block.NextLeases = readLeases(reader, len(block.NextStandings))
 		if hash := HashLeases(block.NextLeases); hash != block.NextLeasesHash {
@@ -209,10 +223,19 @@ func ReadBlock(reader *codec.Reader, network *Network) *Block {
 	return block
 }
 
-// ReadBlockHeader reads and seals the output of AppendHeader. It accepts the activation of
-// a rules version that this build lacks, so that an outdated node can finish its last era.
+// ReadBlockHeader reads and seals the output of AppendHeader.
 func ReadBlockHeader(reader *codec.Reader, network *Network) *Block {
-	block := &Block{
+	block, layout := readBlockFields(reader, network, latestHeaderLayout)
+	if layout != block.getHeaderLayout() {
+		reader.Failf("block at height %d has a revision of the layout %d, expected one of %d", block.Height, layout, latestHeaderLayout)
+	}
+	return block
+}
+
+// readBlockFields reads and seals the output of appendFields. It accepts the activation of
+// a rules version that this build lacks, so that an outdated node can finish its last era.
+func readBlockFields(reader *codec.Reader, network *Network, maxLayout RulesVersion) (block *Block, layout RulesVersion) {
+	block = &Block{
 		Era: Era(reader.ReadUint64()), EraID: ReadHash(reader), Height: Height(reader.ReadUint64()), Parent: ReadHash(reader),
 		Round: Round(reader.ReadUint32()), Proposer: network.Validators.ReadIndex(reader),
 		PayloadHash: ReadHash(reader), PayloadSize: reader.ReadUint32(),
@@ -226,9 +249,10 @@ func ReadBlockHeader(reader *codec.Reader, network *Network) *Block {
 	}
 	flags := reader.ReadUvarint(flagLastOfEpoch | math.MaxUint32)
 	isLastOfEra, nextValidatorCount := flags&flagLastOfEra != 0, network.Validators.Len()
-	block.Rules = RulesVersion(uint32(flags) >> flagBitCount)
+	layout = RulesVersion(uint32(flags) >> flagBitCount)
+	block.Rules, block.Height = layout+RulesVersion(block.Height>>revisionShift), block.Height&(1<<revisionShift-1)
 	block.ActivatesNextRules = flags&flagActivatesNextRules != 0
-	if block.Rules > LatestRulesVersion {
+	if layout > maxLayout {
 		reader.Failf("%w: block needs rules version %d, but this build implements up to %d", ErrLaterRules, block.Rules, LatestRulesVersion)
 	}
 	if block.ActivatesNextRules && !isLastOfEra {
@@ -255,5 +279,5 @@ func ReadBlockHeader(reader *codec.Reader, network *Network) *Block {
 	if block.hasNextLeases() {
 		block.NextLeasesHash = ReadHash(reader)
 	}
-	return block.Seal()
+	return block.Seal(), layout
 }

@@ -14,7 +14,11 @@ const (
 	RulesVersion1
 	// RulesVersion2 adds block time, signing leases, and transfers that expire instead of having nonces.
 	RulesVersion2
+	// RulesVersion3 has the formats of version 2, and the stricter rules that docs/protocol.md lists under "Rules versions".
+	RulesVersion3
 
 	// LatestRulesVersion is the highest version that this build implements.
-	LatestRulesVersion = RulesVersion2
+	LatestRulesVersion = RulesVersion3
+	// latestHeaderLayout is the last version that changed the block header or what clients verify with it.
+	latestHeaderLayout = RulesVersion2
 )

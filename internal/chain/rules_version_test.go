@@ -39,3 +39,33 @@ func TestLastBlockOfAnEraActivatesTheNextRules(t *testing.T) {
 		}
 	}
 }
+
+func TestHeaderOfVersion3HasTheLayoutOfVersion2(t *testing.T) {
+	validators, err := chain.NewValidatorSet([]chain.PublicKey{{1}}, []chain.Weight{1})
+	testutil.RequireNoError(t, err)
+	network := &chain.Network{Validators: validators}
+	block := (&chain.Block{Rules: chain.RulesVersion3, Height: 7, Time: 9}).Seal()
+	// A verifier of version 2 decodes the header to this block, and must compute the same id.
+	if decoded := (&chain.Block{Rules: chain.RulesVersion2, Height: 1<<56 | 7, Time: 9}).Seal(); decoded.ID != block.ID {
+		t.Errorf("a verifier of version 2 computes the id %s, expected %s", decoded.ID, block.ID)
+	}
+	for name, test := range map[string]struct {
+		readBlock func(*codec.Reader, *chain.Network) *chain.Block
+		encoded   []byte
+		isValid   bool
+	}{
+		"header":            {chain.ReadBlockHeader, block.AppendHeader(nil), true},
+		"block":             {chain.ReadBlock, block.Append(nil), true},
+		"header as a block": {chain.ReadBlock, block.AppendHeader(nil), false},
+		"block as a header": {chain.ReadBlockHeader, block.Append(nil), false},
+		"revised version 1": {chain.ReadBlockHeader, (&chain.Block{Rules: chain.RulesVersion1, Height: 1<<56 | 7}).AppendHeader(nil), false},
+	} {
+		reader := codec.NewReader(test.encoded)
+		decoded := test.readBlock(reader, network)
+		if err := reader.Finish(); (err == nil) != test.isValid {
+			t.Errorf("%s: decoding returned %v", name, err)
+		} else if test.isValid && (decoded.ID != block.ID || decoded.Rules != block.Rules || decoded.Height != block.Height) {
+			t.Errorf("%s: decoded %+v, expected %+v", name, decoded, block)
+		}
+	}
+}

@@ -191,7 +191,8 @@ func (c *Core) HasCollected(proof *chain.SummitProof) bool {
 // getCreditedEraEnd returns the end of the previous era, or nil if this era has no ban credit.
 func (c *Core) getCreditedEraEnd() *chain.EraEnd {
 	start := c.config.Start
-	if c.validators.GetBanCredit(start.Block) == 0 {
+	// Verifiers of version 2 refuse the one header that activates version 3, and accept those of later eras.
+	if c.validators.GetBanCredit(start.Block) == 0 || (start.Rules == chain.RulesVersion3 && start.Block.ActivatesNextRules) {
 		return nil
 	}
 	return &chain.EraEnd{Block: start.Block, CommitHash: start.Commit.ComputeHash()}

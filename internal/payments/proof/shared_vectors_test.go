@@ -62,7 +62,7 @@ func deriveVectorKey(index byte) client.Address {
 
 func buildVectorGenesis() *genesis.Document {
 	parameters := chain.GetDefaultParameters()
-	parameters.MaxPayloadBytes = 640 << 10
+	parameters.Rules, parameters.MaxPayloadBytes = chain.RulesVersion2, 640<<10
 	parameters.LockMinimumBalance, parameters.ExpiryWindowSeconds, parameters.ReplayCapacity = true, 90, 1<<20
 	parameters.ChurnPercent, parameters.ChurnPeriodSeconds, parameters.TrustPeriodSeconds = 20, 3600, 86400
 	document := genesis.New("vectors", parameters, []genesis.Validator{

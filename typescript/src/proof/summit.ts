@@ -12,7 +12,7 @@ const MAX_COMPLAINT_COUNT = 32;
 const MAX_EVIDENCE_COUNT = 4;
 const MAX_LEASE_REQUEST_COUNT = 64;
 const MAX_LEVEL_COUNT = 7;
-const MAX_RULES_VERSION = 2;
+const MAX_LAYOUT = 2;
 const LAST_OF_EPOCH_FLAG = 2 ** 32;
 /** era, era_id, height, parent, round, proposer, payload_hash and payload_size */
 const BLOCK_PREFIX_BYTES = 8 + 32 + 8 + 32 + 4 + 2 + 32 + 4;
@@ -24,9 +24,9 @@ function readBans(chainId: Uint8Array, reader: Reader, validatorCount: number) {
   reader.readList(MAX_EVIDENCE_COUNT, () => [readHeader(chainId, reader), readHeader(chainId, reader)]);
   const flags = reader.readVarint(2 * LAST_OF_EPOCH_FLAG - 1);
   const layout = flags >>> 2; // The shift drops LAST_OF_EPOCH_FLAG.
-  const rulesVersion = layout + ((flags >>> 1) & 1);
+  const activatesNextRules = (flags & 2) !== 0;
   requireCondition(flags % 2 === 1, "the block with the bans ends no era");
-  requireCondition(rulesVersion <= MAX_RULES_VERSION, `the rules version is ${rulesVersion}, expected at most ${MAX_RULES_VERSION}`);
+  requireCondition(layout <= MAX_LAYOUT, `the rules version is ${layout}, expected a block layout of at most version ${MAX_LAYOUT}`);
   if (flags >= LAST_OF_EPOCH_FLAG) {
     reader.readBytes(2 * HASH_BYTES); // next_epoch_hash, changes_hash
     requireCondition(reader.readVarint(MAX_VALIDATOR_COUNT) === validatorCount, "the bans belong to another validator set");
@@ -38,7 +38,7 @@ function readBans(chainId: Uint8Array, reader: Reader, validatorCount: number) {
     reader.readList(MAX_LEASE_REQUEST_COUNT, () => [reader.readBytes(2), reader.readVarint(), reader.readHash(), reader.readVarint(), reader.readBytes(SIGNATURE_BYTES)]);
     reader.readHash(); // next_leases_hash
   }
-  return { blockId: computeHash(Domain.block, reader.getBytesFrom(startOffset)), commitHash: reader.readHash(), isBanned, countsWeight: rulesVersion > 0 };
+  return { blockId: computeHash(Domain.block, reader.getBytesFrom(startOffset)), commitHash: reader.readHash(), isBanned, countsWeight: layout > 0 || activatesNextRules };
 }
 
 /** Returns the first claim of attestation about the block of commit. */
