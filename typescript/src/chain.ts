@@ -5,6 +5,7 @@ import { type ApiNode, CONFIRMATION_COUNT, type NodeSet, RETRY_DELAY_MS, waitFor
 import { addTransitions, type CommitChain, ForkError, type ProvedCommit, UnknownEpochError, verifyCommitChain } from "./proof/epochs.js";
 
 const MAX_CACHED_COMMIT_COUNT = 16_384;
+const MAX_RESPONSE_COMMIT_COUNT = 8192;
 /** The time for which a node may wait for the proof of a height that some node has reported as final. */
 const PROOF_TIMEOUT_MS = 5000;
 const CLOCK_TIMEOUT_MS = 30_000;
@@ -42,6 +43,7 @@ export class ChainReader {
   /** Returns the first commit of chain, and caches all. It takes missing transitions from source. */
   async verifyChain(source: ApiNode, chain: CommitChain | undefined, thresholdPercent: number, signal?: AbortSignal): Promise<ProvedCommit> {
     requireCondition(chain, "the response has no commit chain");
+    requireCondition(chain.commits.length <= MAX_RESPONSE_COMMIT_COUNT, `the commit chain has ${chain.commits.length} commits, expected at most ${MAX_RESPONSE_COMMIT_COUNT}`);
     if (Date.now() - this.#confirmedAtMs > this.network.trustPeriodMs) await (this.#confirmation ??= this.#confirmLatestEpoch());
     this.#trustedEpochCount = this.network.epochs.length;
     const commits = await verifyCommitChain(this.network, chain, thresholdPercent).catch(async (error: unknown) => {
@@ -108,7 +110,7 @@ export class ChainReader {
   }
 
   /** Returns the commit at height, which claimant has reported as final. */
-  async proveCommit(height: number, thresholdPercent: number, claimant: ApiNode): Promise<ProvedCommit> {
+  async proveCommit(height: number, thresholdPercent: number, claimant?: ApiNode): Promise<ProvedCommit> {
     const cached = this.#commits.get(height);
     if (cached && cached.thresholdPercent >= thresholdPercent) return cached;
     return this.#queries.runTask(`${height} ${thresholdPercent}`, async () => {
@@ -118,7 +120,7 @@ export class ChainReader {
         const first = await this.verifyChain(node, commitChain, thresholdPercent, signal);
         requireCondition(first.height === height, `the commit chain starts at height ${first.height}, expected ${height}`);
         return first;
-      }, { candidates: this.nodeSet.listCandidates([claimant, ...this.nodeSet.nodes]) });
+      }, { candidates: this.nodeSet.listCandidates(claimant && [claimant, ...this.nodeSet.nodes]) });
       return commit;
     });
   }
@@ -165,7 +167,8 @@ export class ChainReader {
         signal: AbortSignal.timeout(CLOCK_TIMEOUT_MS), initialCount: CONFIRMATION_COUNT,
         isComplete: (values) => values.length === CONFIRMATION_COUNT || values.some((commit) => this.#agreesWithClock(commit)),
       });
-      this.#recent = { commit: commits.reduce((latest, commit) => (commit.timeMs > latest.timeMs ? commit : latest)), readAtMs: performance.now() };
+      const commit = commits.reduce((latest, other) => (other.timeMs > latest.timeMs ? other : latest), this.#recent?.commit ?? commits[0]);
+      this.#recent = { commit, readAtMs: performance.now() };
       return this.#recent.commit;
     });
   }

@@ -1,13 +1,13 @@
-import { formatAddress, parseAddress } from "./address.js";
+import { parseAddress } from "./address.js";
 import { ChainReader } from "./chain.js";
 import { type DepositOptions, type DepositPage, DepositReader } from "./deposits.js";
 import type { Signer } from "./ed25519.js";
 import { bytesToHex, parseHash, parseInteger, requireCondition } from "./encoding.js";
 import { decodeInclusion } from "./history.js";
-import { DEFAULT_THRESHOLD_PERCENT, type Network, parseThreshold } from "./network.js";
-import { CONFIRMATION_COUNT, NodeSet, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
+import { LatestStateReader } from "./latest.js";
+import { type Network, parseThreshold } from "./network.js";
+import { NodeSet, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
 import { decodeRecord, encodeRecord, parsePayment, type Payment, type PaymentStore, type PaymentTerms } from "./payment.js";
-import { verifyAccountProof } from "./proof/account.js";
 import { encodeProofFile } from "./proof/file.js";
 import { verifyInclusion } from "./proof/outcome.js";
 import { type Account, summarizeAccount } from "./proof/statement.js";
@@ -89,13 +89,9 @@ export class Client {
   /** Returns a proved state that reflects every transfer that was final before the call, if one of up to three nodes is honest and current. */
   async getAccount(address: string, signal?: AbortSignal): Promise<Account> {
     const [publicKey, startMs] = [parseAddress(this.network, address), Date.now()];
-    const request = { address: formatAddress(this.network, publicKey), waitForNewBlocks: true, withProof: true };
-    const states = await this.#chain.nodeSet.queryNodes(async (node, signal) => {
-      const { height, proof } = await node.service.getAccount(request, { signal });
-      const commit = await this.#chain.proveCommit(parseInteger("height", height), Math.max(this.#thresholdPercent, DEFAULT_THRESHOLD_PERCENT), node);
-      return verifyAccountProof(commit, publicKey, proof);
-    }, { signal, initialCount: CONFIRMATION_COUNT });
-    const latest = states.reduce((highest, state) => (state.height > highest.height ? state : highest));
+    const latest = await new LatestStateReader(this.#chain, publicKey, signal).fetchLatestState();
+    // An earlier state that has reached a higher threshold must not replace the latest.
+    await this.#chain.proveCommit(Math.max(latest.height, 1), this.#thresholdPercent);
     if (startMs - latest.timeMs > this.#maxBlockAgeMs && !(await this.#chain.isLastBlock(latest.height))) {
       throw new Error(`no responding node follows the chain: block ${latest.height} is over ${this.#maxBlockAgeMs} ms older than the local clock`);
     }

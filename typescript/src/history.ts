@@ -81,6 +81,7 @@ export class HistoryReader {
         from = { ...position, index: position.index + 1 };
       }
     }
+    requireCondition(entries.length === expectedCount || later.height < earlier.height, `the history has ${entries.length} entries up to height ${later.height}, expected ${expectedCount}`);
     return entries;
   }
 }

@@ -4,14 +4,14 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { requireCondition, VerificationError } from "./encoding.js";
 import { BulrushService } from "./generated/bulrush/v1/bulrush_pb.js";
+import { limitResponses } from "./response-limits.js";
 
 /** The number of nodes that must give a response which has no proof. */
 export const CONFIRMATION_COUNT = 3;
 export const RETRY_DELAY_MS = 250;
+export const STRAGGLER_TIMEOUT_MS = 2000;
 const CALL_TIMEOUT_MS = 30_000;
 const HEDGE_DELAY_MS = 500;
-const STRAGGLER_TIMEOUT_MS = 2000;
-const MAX_RESPONSE_BYTES = 32 * 2 ** 20;
 const UNREACHABLE_AVOIDANCE_MS = 5000;
 const INVALID_AVOIDANCE_MS = 300_000;
 
@@ -56,21 +56,6 @@ function shuffleNodes(nodes: ApiNode[]): ApiNode[] {
   return nodes.map((node) => ({ node, rank: Math.random() })).sort((left, right) => left.rank - right.rank).map(({ node }) => node);
 }
 
-/** A node must not be able to direct the client to another host, or to exhaust its memory. */
-function limitResponses(fetchResponse: typeof fetch): typeof fetch {
-  return async (input, options) => {
-    const response = await fetchResponse(input, { ...options, redirect: "error" });
-    let byteCount = 0;
-    const limiter = new TransformStream<Uint8Array, Uint8Array>({
-      transform(chunk, controller) {
-        requireCondition((byteCount += chunk.length) <= MAX_RESPONSE_BYTES, `the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
-        controller.enqueue(chunk);
-      },
-    });
-    return new Response(response.body?.pipeThrough(limiter), response);
-  };
-}
-
 export class NodeSet {
   /** In a random order, so that different clients prefer different nodes. */
   readonly nodes: ApiNode[];
@@ -79,7 +64,9 @@ export class NodeSet {
     requireCondition(urls.length > 0, "nodes is empty, expected at least one URL");
     this.nodes = shuffleNodes([...new Set(urls.map((url) => url.replace(/\/+$/, "")))].map((url) => {
       requireCondition(/^https?:\/\/[^/?#@]+(\/[^?#]*)?$/.test(url), `a node URL is ${JSON.stringify(url)}, expected http://HOST:PORT or https://HOST:PORT`);
-      const transport = createConnectTransport({ baseUrl: url, useBinaryFormat: true, defaultTimeoutMs: CALL_TIMEOUT_MS, fetch: limitResponses(fetchResponse) });
+      const transport = createConnectTransport({
+        baseUrl: url, useBinaryFormat: true, binaryOptions: { readUnknownFields: false }, defaultTimeoutMs: CALL_TIMEOUT_MS, fetch: limitResponses(fetchResponse),
+      });
       return { url, service: createClient(BulrushService, transport), avoidedUntilMs: 0 };
     }));
   }
@@ -93,7 +80,7 @@ export class NodeSet {
   /** Avoids node, unless error says only that it lacks some data. */
   recordFailure(node: ApiNode, error: unknown): void {
     if (error instanceof ConnectError && [Code.NotFound, Code.OutOfRange, Code.FailedPrecondition, Code.Canceled].includes(error.code)) return;
-    const avoidanceMs = error instanceof VerificationError ? INVALID_AVOIDANCE_MS : UNREACHABLE_AVOIDANCE_MS;
+    const avoidanceMs = (error instanceof ConnectError ? error.cause : error) instanceof VerificationError ? INVALID_AVOIDANCE_MS : UNREACHABLE_AVOIDANCE_MS;
     node.avoidedUntilMs = Math.max(node.avoidedUntilMs, performance.now() + avoidanceMs);
   }
 

@@ -4,7 +4,7 @@ import { bytesToHex, concatBytes, HASH_BYTES, parseInteger, Reader, requireCondi
 import type { TaggedResult } from "./generated/bulrush/v1/bulrush_pb.js";
 import { DEFAULT_THRESHOLD_PERCENT } from "./network.js";
 import { type ApiNode, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
-import { type ExpiredResult, type FinalResult, OUTCOMES, verifyAbsence, verifyInclusion } from "./proof/outcome.js";
+import { type ExpiredResult, type FinalResult, MAX_PATH_LENGTH, OUTCOMES, verifyAbsence, verifyInclusion } from "./proof/outcome.js";
 import { computeTransferId, encodeTransfer, type SignedTransfer, summarizeTransfer, type TransferSummary } from "./transfer.js";
 
 /** The time after which a transfer without a result goes to the next node. */
@@ -105,6 +105,7 @@ export class Submitter {
     const { status, reason, outcome, height, index, path } = await this.#queues.get(key)!.sendTransfer(encodeTransfer(signed), deadlineMs);
     if (status === "expired") return this.#proveExpiry(node, signed, Math.max(thresholdPercent, DEFAULT_THRESHOLD_PERCENT));
     if (status !== "final") return reason;
+    requireCondition(path.length <= MAX_PATH_LENGTH * HASH_BYTES, `path has ${path.length} bytes, expected at most ${MAX_PATH_LENGTH} hashes`);
     const commit = await this.chain.proveCommit(parseInteger("height", height), thresholdPercent, node);
     const reader = new Reader("path", path);
     const hashes = Array.from({ length: Math.ceil(path.length / HASH_BYTES) }, () => reader.readHash());

@@ -9,6 +9,7 @@ import { parseGenesis } from "../src/network.js";
 import { decodeRecord, encodeRecord, parsePayment } from "../src/payment.js";
 import { verifyAccountProof } from "../src/proof/account.js";
 import { readCommit } from "../src/proof/certificate.js";
+import { verifyProofFile } from "../src/proof/file.js";
 import { computeTransferId, encodeTransfer, parseSignedTransfer, signTransfer } from "../src/transfer.js";
 import { readVector } from "./vectors.js";
 
@@ -79,6 +80,13 @@ test("account proofs show the same states, and no changed one shows another", ()
     for (let index = 1; index < bytes.length; index += 23) assert.throws(() => verifyBytes(bytes.with(index, bytes[index]! ^ 1)), VerificationError);
     assert.throws(() => verifyAccountProof(decoded, parseHex("key", vectors.accounts[public_key === vectors.accounts[0]!.public_key ? 1 : 0]!.public_key), bytes), VerificationError);
   }
+});
+
+test("the same proof files are accepted and refused", async () => {
+  const { genesis, files } = JSON.parse(readVector("rules")) as { genesis: object; files: { name: string; is_valid: boolean; file: object }[] };
+  const verdicts = await Promise.all(files.map(({ name, file }) => verifyProofFile(parseGenesis(JSON.stringify(genesis)), JSON.stringify(file)).then(
+    () => [name, true], (error: unknown) => [name, error instanceof VerificationError ? false : error])));
+  assert.deepEqual(verdicts, files.map(({ name, is_valid }) => [name, is_valid]));
 });
 
 test("a signature that is valid only under ZIP-215 is accepted, and no change of it", async () => {

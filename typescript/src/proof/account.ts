@@ -7,6 +7,7 @@ import type { Commit } from "./certificate.js";
 import { computePathRoot, readPath } from "./outcome.js";
 
 const Kind = { current: 1, snapshot: 2, activation: 3 } as const;
+const MAX_PROOF_BYTES = 2 ** 20;
 const RECORD_BYTES = 16;
 const ENTRY_COUNT_FLAG = 2 ** 52;
 /** For each level of changes, the number of leading key bits that select one of its runs. */
@@ -48,7 +49,7 @@ function readSummary(reader: Reader, root: Uint8Array) {
     height: reader.readUnsigned(8), timeMs: reader.readUnsigned(8), accountCount: reader.readUnsigned(4), genesisCount: reader.readUnsigned(4),
     chunkBytes: reader.readUnsigned(4), chunkRoot: reader.readHash(), addressSetRoot: reader.readHash(), manifestHash: reader.readHash(),
   };
-  requireCondition(equalBytes(computeHash(Domain.summary, reader.getBytesFrom(startOffset)), root), "the summary does not match its root");
+  requireCondition(equalBytes(computeHash(Domain.summary, reader.getBytesFrom(startOffset)), root) && summary.chunkBytes > 0, "the summary does not match its root");
   return summary;
 }
 
@@ -121,6 +122,7 @@ function encodeChangedKey(accountIndex: number): Uint8Array {
 
 /** The prover chooses the state, so the caller must check its height. */
 export function verifyAccountProof(commit: Commit, publicKey: Uint8Array, proof: Uint8Array): AccountState {
+  requireCondition(proof.length <= MAX_PROOF_BYTES, `the account proof has ${proof.length} bytes, expected at most ${MAX_PROOF_BYTES}`);
   return decodeBytes("account proof", proof, (reader) => {
     const kind = reader.readUnsigned(1);
     requireCondition(kind >= Kind.current && kind <= Kind.activation, `the account proof has the kind ${kind}, expected 1 to 3`);

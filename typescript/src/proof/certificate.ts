@@ -4,7 +4,7 @@ import { computeHash, concatBytes, Domain, encodeUnsigned, equalBytes, HASH_BYTE
 import type { Validator } from "../network.js";
 
 export const Phase = { proposal: 0, confirmation: 1, witness: 2 } as const;
-export const MAX_VALIDATOR_COUNT = 2 ** 16;
+export const MAX_VALIDATOR_COUNT = 1024;
 /** The size of an expiry time and a transfer id. */
 export const SEAL_KEY_BYTES = 8 + HASH_BYTES;
 const EXTENSION_FLAG = 2 ** 31;
@@ -56,6 +56,7 @@ export function readCommit(reader: Reader): Commit {
     sealEnd: reader.readBytes(SEAL_KEY_BYTES), sealRoot: reader.readHash(),
     outcomeCount: fields.outcomeCount % EPOCH_FLAG, epochIndex: fields.outcomeCount & EPOCH_FLAG ? reader.readUnsigned(4) : 0,
   };
+  requireCondition(!extension || extension.epochIndex > 0 || !(fields.outcomeCount & EPOCH_FLAG), `the commit at height ${fields.height} has the epoch flag, but epoch 0`);
   return { ...fields, ...extension, hash: computeHash(Domain.commit, reader.getBytesFrom(startOffset)) };
 }
 

@@ -1,12 +1,14 @@
 // Transitions between validator sets, and the choice of the set that may sign a commit.
-import { computeHash, decodeBytes, Domain, equalBytes, HASH_BYTES, type Reader, requireCondition, VerificationError } from "../encoding.js";
-import type { Epoch, Network } from "../network.js";
+import { computeHash, decodeBytes, Domain, equalBytes, HASH_BYTES, isZero, type Reader, requireCondition, VerificationError } from "../encoding.js";
+import type { Epoch, Network, Validator } from "../network.js";
 import {
   type Commit, computeEraId, computeQuorumThreshold, MAX_VALIDATOR_COUNT, readCertificate, readCommit, type SignedCommit, sumWeight,
 } from "./certificate.js";
 import { readSummitProof } from "./summit.js";
 
 const MAX_PARAMETER_COUNT = 64;
+const MAX_TOTAL_WEIGHT = 2n ** 48n;
+const MAX_FILE_COMMIT_COUNT = 400_000;
 
 /** Reports a commit that cannot be checked before the network has further transitions. */
 export class UnknownEpochError extends VerificationError {
@@ -29,12 +31,21 @@ export interface ProvedCommit extends Commit {
   readonly thresholdPercent: number;
 }
 
+function verifyValidatorSet(validators: Validator[], previous: Epoch): void {
+  requireCondition(validators.length >= previous.validators.length, `the set has ${validators.length} indexes, expected at least ${previous.validators.length}`);
+  const members = validators.filter(({ key, weight }) => weight > 0 || !isZero(key));
+  requireCondition(new Set(members.map(({ key }) => key.join())).size === members.length, "two validators have the same key");
+  const hasValidWeights = members.length > 0 && members.every(({ weight }) => weight > 0) && sumWeight(members) <= MAX_TOTAL_WEIGHT;
+  requireCondition(hasValidWeights, `the set has no validator, one of weight 0, or a total weight above ${MAX_TOTAL_WEIGHT}`);
+}
+
 function readStep(reader: Reader, previous: Epoch) {
   const start = { firstEra: reader.readUnsigned(8), firstHeight: reader.readUnsigned(8), startTimeMs: reader.readUnsigned(8), isHalted: reader.readBool() };
   const [fee = previous.fee, minimumBalance = Infinity] = reader.readList(MAX_PARAMETER_COUNT, () => reader.readVarint(Infinity));
   const validators = reader.readList(MAX_VALIDATOR_COUNT, (index) => ({
     key: reader.readBool() ? reader.readHash() : previous.validators[index]?.key ?? new Uint8Array(HASH_BYTES), weight: reader.readVarint(),
   }));
+  verifyValidatorSet(validators, previous);
   reader.readPrefixed(); // The changes, whose result the other fields state.
   return { ...start, fee, lowestMinimumBalance: Math.min(minimumBalance, previous.lowestMinimumBalance), validators };
 }
@@ -95,6 +106,7 @@ function findSigners(network: Network, { commit, era }: SignedCommit): Epoch {
 /** Returns the commits of chain in ascending order, if they are final at minThresholdPercent. */
 export async function verifyCommitChain(network: Network, chain: CommitChain, minThresholdPercent: number): Promise<[ProvedCommit, ...ProvedCommit[]]> {
   requireCondition(chain.certificate.length === 0 || chain.summitProof.length === 0, "the proof has both a certificate and a summit proof");
+  requireCondition(chain.commits.length <= MAX_FILE_COMMIT_COUNT, `the commit chain has ${chain.commits.length} commits, expected at most ${MAX_FILE_COMMIT_COUNT}`);
   const signed = chain.summitProof.length === 0
     ? decodeBytes("certificate", chain.certificate, (reader) => readCertificate(network.chainId, reader))
     : decodeBytes("summit proof", chain.summitProof, (reader) => readSummitProof(network.chainId, reader, (commit) => getEpoch(network, commit).validators.length));

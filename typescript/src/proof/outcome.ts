@@ -9,7 +9,7 @@ import type { ProvedCommit } from "./epochs.js";
 export const OUTCOMES = ["applied", "insufficient_funds", "below_minimum_balance", "account_limit_reached"] as const;
 export type Outcome = (typeof OUTCOMES)[number];
 
-const MAX_PATH_LENGTH = 32;
+export const MAX_PATH_LENGTH = 32;
 const MAX_SEGMENT_KEY_COUNT = 16;
 
 /** The block that proves a result. */
@@ -102,6 +102,8 @@ export function buildFinalResult(network: Network, commit: ProvedCommit, id: Uin
 export async function verifyAbsence(network: Network, commit: ProvedCommit, signed: SignedTransfer, absence: Uint8Array): Promise<ExpiredResult> {
   const { height, timeMs, thresholdPercent, sealRoot } = commit;
   requireCondition(thresholdPercent >= DEFAULT_THRESHOLD_PERCENT, `the expiry reaches ${thresholdPercent}%, expected at least ${DEFAULT_THRESHOLD_PERCENT}%`);
+  // Seals list only transfers without nonces, so every other one is absent.
+  requireCondition(signed.nonce === undefined, "a transfer with a nonce has no expiry");
   requireCondition(timeMs / 1000 >= signed.expiresAt, `the block at height ${height} precedes the transfer's expiry`);
   await verifyTransferSignature(network.chainId, signed);
   const key = concatBytes(encodeUnsigned(8, signed.expiresAt), computeTransferId(network.chainId, signed));

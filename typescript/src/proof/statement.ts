@@ -2,13 +2,12 @@
 import { formatAddress } from "../address.js";
 import { equalBytes, parseHash, parseHex, parseInteger, parseList, parseObject, requireCondition } from "../encoding.js";
 import { findEpoch, type Network } from "../network.js";
-import { parseTransfer } from "../transfer.js";
+import { parseTransfer, TREASURY } from "../transfer.js";
 import { type AccountState, verifyAccountProof } from "./account.js";
 import type { ProvedCommit } from "./epochs.js";
-import { type FinalResult, getFee, verifyInclusion } from "./outcome.js";
+import { type FinalResult, getFee, MAX_PATH_LENGTH, verifyInclusion } from "./outcome.js";
 
-/** The account that receives the fees. */
-const TREASURY = parseHash("treasury", "42756c7275736820747265617375727900000000000000000000000000000002");
+const MAX_ENTRY_COUNT = 400_000;
 
 /** The proved state of one address after the block at height. */
 export interface Account {
@@ -66,6 +65,7 @@ export class StatementVerifier {
     const earlier = file.earlier_state === undefined ? later : this.#verifyState(file.earlier_state);
     const [values, expectedCount] = [parseList("entries", file.entries ?? []), later.entryCount - earlier.entryCount];
     requireCondition(values.length === expectedCount, `the file has ${values.length} entries, expected ${expectedCount}`);
+    requireCondition(values.length <= MAX_ENTRY_COUNT, `the file has ${values.length} entries, expected at most ${MAX_ENTRY_COUNT}`);
     const entries = values.map((entry) => this.#verifyEntry(entry));
     for (const [position, { height, index }] of entries.entries()) {
       const previous = entries[position - 1] ?? { height: earlier.height, index: Infinity };
@@ -74,6 +74,7 @@ export class StatementVerifier {
     }
     const closing = this.#deriveState(file.closing, earlier, later, later, entries);
     const opening = file.opening === undefined ? undefined : this.#deriveState(file.opening, earlier, closing, earlier, entries);
+    if (opening) this.#getCommit(opening.height + 1);
     return {
       status: "balance", opening: opening && summarizeAccount(this.network, this.publicKey, opening), closing: summarizeAccount(this.network, this.publicKey, closing),
       openingCutoffMs: (file.opening as Cutoff | undefined)?.time_ms, closingCutoffMs: (file.closing as Cutoff).time_ms,
@@ -100,6 +101,7 @@ export class StatementVerifier {
     const [{ height }, sharedOffset] = [commit, this.#previousPath.length - parseInteger("shared_count", fields.shared_count ?? 0)];
     requireCondition(sharedOffset >= 0, `the entry at height ${height} shares more hashes than the previous path has`);
     const path = this.#previousPath = [...parseList("path", fields.path ?? []).map((hash) => parseHash("path", hash)), ...this.#previousPath.slice(sharedOffset)];
+    requireCondition(path.length <= MAX_PATH_LENGTH, `the path of the entry at height ${height} has ${path.length} hashes, expected at most ${MAX_PATH_LENGTH}`);
     requireCondition(commit.stateRoot && fields.time_ms === commit.timeMs, `the entry at height ${height} has another time than its block`);
     if (fields.transfer === undefined) {
       const balanceChange = getFee(this.network, commit) * commit.outcomeCount;
@@ -122,7 +124,7 @@ export class StatementVerifier {
     let state = nearest;
     if (cutoff.time_ms !== undefined) {
       const [cutoffMs, timeMs] = [parseInteger("time_ms", cutoff.time_ms), height === 0 ? 0 : this.#getCommit(height).timeMs];
-      const isLast = this.#getCommit(Math.max(height, 1)).stateRoot && timeMs <= cutoffMs && this.#getCommit(height + 1).timeMs > cutoffMs;
+      const isLast = cutoffMs > 0 && this.#getCommit(Math.max(height, 1)).stateRoot && timeMs <= cutoffMs && this.#getCommit(height + 1).timeMs > cutoffMs;
       requireCondition(isLast, `block ${height} is not the last one at the time ${cutoffMs}`);
       const applied = entries.filter((entry) => entry.height <= height);
       state = {
