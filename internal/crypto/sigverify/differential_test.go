@@ -25,6 +25,7 @@ var groupOrder = [32]byte{0xed, 0xd3, 0xf5, 0x5c, 0x1a, 0x63, 0x12, 0x58, 0xd6, 
 // runOnAllPaths runs test with each implementation, and skips those that the processor lacks.
 func runOnAllPaths(t *testing.T, test func(t *testing.T, verifier chain.Verifier)) {
 	t.Run(portableName, func(t *testing.T) { test(t, NewPortable()) })
+	t.Run("portable equation", func(t *testing.T) { test(t, getBatchFunction(NewPortable())) })
 	for _, set := range []simd.InstructionSet{simd.IFMA, simd.AVX2} {
 		t.Run(string(set), func(t *testing.T) {
 			if !set.IsSupported() {
@@ -38,28 +39,42 @@ func runOnAllPaths(t *testing.T, test func(t *testing.T, verifier chain.Verifier
 
 // listVerifiers returns the implementations that this processor supports.
 func listVerifiers() []chain.Verifier {
-	verifiers := []chain.Verifier{NewPortable()}
+	verifiers := []chain.Verifier{NewPortable(), getBatchFunction(NewPortable()), New()}
 	for _, set := range simd.ListSupported() {
 		verifiers = append(verifiers, newKernelVerifier(set), newTableVerifier(set))
 	}
 	return verifiers
 }
 
+// batchFunction is a verifier whose rejections no single check confirms, so that a test sees every error of a batch equation.
+type batchFunction func(checks []chain.SignatureCheck) bool
+
+func (f batchFunction) VerifyAll(checks []chain.SignatureCheck) bool {
+	return len(checks) == 0 || f(checks)
+}
+
+func getBatchFunction(base chain.Verifier) batchFunction {
+	if confirming, isConfirming := base.(*verifier); isConfirming {
+		return confirming.verifyBatch
+	}
+	return base.(batchFunction)
+}
+
 // newKernelVerifier returns a verifier that uses the kernels for every batch size.
 func newKernelVerifier(set simd.InstructionSet) chain.Verifier {
-	return &verifier{verifyBatch: set.NewBatchFunction(), minPartSize: 1 << 30}
+	return batchFunction(set.NewBatchFunction())
 }
 
 // newTableVerifier returns a vector verifier whose table has the first keys of each batch, in
 // another order and after an unused one.
 func newTableVerifier(set simd.InstructionSet) chain.Verifier {
-	return &verifier{minPartSize: 1 << 30, verifyBatch: func(checks []chain.SignatureCheck) bool {
+	return batchFunction(func(checks []chain.SignatureCheck) bool {
 		fixedKeys := []chain.PublicKey{{1}}
 		for _, check := range slices.Backward(checks[:min(len(checks), chain.MaxValidators-1)]) {
 			fixedKeys = append(fixedKeys, *check.Key)
 		}
 		return set.NewBatchFunction(fixedKeys...)(checks)
-	}}
+	})
 }
 
 func computeChallenge(check chain.SignatureCheck) *edwards25519.Scalar {

@@ -26,10 +26,8 @@ var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // NewPortable returns the verifier built on curve25519-voi, which runs on every processor.
 func NewPortable() chain.Verifier {
 	getCache := sync.OnceValue(newKeyCache)
-	return &verifier{minPartSize: 128, verifyBatch: func(checks []chain.SignatureCheck) bool {
-		if len(checks) == 1 {
-			return verifySignature(checks[0])
-		}
+	isBatchedAlone := func(*chain.PublicKey) bool { return false }
+	return &verifier{minPartSize: 128, isBatchedAlone: isBatchedAlone, verifyBatch: func(checks []chain.SignatureCheck) bool {
 		equation := equations.Get().(*batchEquation)
 		defer equations.Put(equation)
 		for part := range slices.Chunk(checks, maxPortableBatchSize) {

@@ -3,7 +3,8 @@
 // small-order ones, s must be below the group order, and the equation is
 // multiplied by the cofactor. Under these rules a batch is valid exactly when
 // each of its signatures is, so every node reaches the same verdict however it
-// groups them.
+// groups them. A batch equation alone never rejects: every rejection is confirmed
+// by the library's check of one signature.
 package sigverify
 
 import (
@@ -22,12 +23,18 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify/simd"
 )
 
-const portableName = "portable"
+const (
+	portableName = "portable"
+	// maxUnbatchedSuspects ends the bisection of a rejected batch, where single checks become cheaper.
+	maxUnbatchedSuspects = 3
+)
 
 // verifier splits large batches across processors and hands the parts to verifyBatch.
 type verifier struct {
-	// verifyBatch checks one or more signatures on the calling goroutine.
+	// verifyBatch evaluates the batch equation of one or more signatures on the calling goroutine.
 	verifyBatch func(checks []chain.SignatureCheck) bool
+	// isBatchedAlone reports whether verifyBatch is faster than verifySignature for one signature of key.
+	isBatchedAlone func(key *chain.PublicKey) bool
 	// minPartSize is the smallest part that is worth a goroutine.
 	minPartSize int
 }
@@ -43,14 +50,11 @@ func New(validatorKeys ...chain.PublicKey) chain.Verifier {
 }
 
 func newVectorVerifier(set simd.InstructionSet, validatorKeys ...chain.PublicKey) chain.Verifier {
-	verifyVector := set.NewBatchFunction(validatorKeys...)
-	return &verifier{minPartSize: 256, verifyBatch: func(checks []chain.SignatureCheck) bool {
+	return &verifier{
+		minPartSize: 256, verifyBatch: set.NewBatchFunction(validatorKeys...),
 		// One signature cannot fill the lanes, and the library is faster for a key without a table.
-		if len(checks) == 1 && !slices.Contains(validatorKeys, *checks[0].Key) {
-			return verifySignature(checks[0])
-		}
-		return verifyVector(checks)
-	}}
+		isBatchedAlone: func(key *chain.PublicKey) bool { return slices.Contains(validatorKeys, *key) },
+	}
 }
 
 // GetImplementationName returns the value of the environment variable BULRUSH_VERIFIER if this
@@ -75,12 +79,12 @@ func (v *verifier) VerifyAll(checks []chain.SignatureCheck) bool {
 		partCount = min(partCount, runtime.GOMAXPROCS(0))
 	}
 	if partCount <= 1 {
-		return v.verifyBatch(checks)
+		return v.verifyPart(checks)
 	}
 	var failed atomic.Bool
 	var workers sync.WaitGroup
 	verifyPart := func(index int) {
-		if !v.verifyBatch(checks[index*len(checks)/partCount : (index+1)*len(checks)/partCount]) {
+		if !v.verifyPart(checks[index*len(checks)/partCount : (index+1)*len(checks)/partCount]) {
 			failed.Store(true)
 		}
 	}
@@ -92,10 +96,32 @@ func (v *verifier) VerifyAll(checks []chain.SignatureCheck) bool {
 	return !failed.Load()
 }
 
+// verifyPart checks one or more signatures on the calling goroutine. It returns false only if verifySignature
+// rejects one of them, so an error in a batch equation can cost time, but cannot void a block or penalize a peer.
+// The bisection of a rejected batch checks each signature at most once more.
+func (v *verifier) verifyPart(checks []chain.SignatureCheck) bool {
+	if len(checks) == 1 && !v.isBatchedAlone(checks[0].Key) {
+		return verifySignature(checks[0])
+	}
+	if v.verifyBatch(checks) {
+		return true
+	}
+	suspects := checks
+	for len(suspects) > maxUnbatchedSuspects {
+		if half := len(suspects) / 2; v.verifyBatch(suspects[:half]) {
+			suspects = suspects[half:]
+		} else {
+			suspects = suspects[:half]
+		}
+	}
+	isInvalid := func(check chain.SignatureCheck) bool { return !verifySignature(check) }
+	return !slices.ContainsFunc(suspects, isInvalid) && !slices.ContainsFunc(checks, isInvalid)
+}
+
 // FindInvalid returns, in ascending order, the indexes of the groups that hold an
 // invalid signature. It checks all groups as one batch, then about sqrt(n) ranges
-// of groups, then each group of a failed range, so no signature is checked more
-// than three times however many are invalid.
+// of groups, then each group of a failed range, so no signature is passed to
+// verifier more than three times however many are invalid.
 func FindInvalid(verifier chain.Verifier, groups [][]chain.SignatureCheck) []int {
 	if len(groups) == 1 {
 		if verifier.VerifyAll(groups[0]) {

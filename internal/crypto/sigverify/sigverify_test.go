@@ -33,8 +33,10 @@ func TestLargeBatchesCoverEveryPart(t *testing.T) {
 	checks := signMessages(20481, func(index int) uint64 { return uint64(index % 5000) })
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
 	runOnAllPaths(t, func(t *testing.T, base chain.Verifier) {
+		expectVerdict(t, getBatchFunction(base), true, checks...)
+		expectVerdict(t, getBatchFunction(base), true, checks[:10240]...)
 		for _, minPartSize := range []int{128, 1 << 30} {
-			split := &verifier{verifyBatch: base.(*verifier).verifyBatch, minPartSize: minPartSize}
+			split := &verifier{verifyBatch: getBatchFunction(base), minPartSize: minPartSize}
 			expectVerdict(t, split, true, checks...)
 			expectVerdict(t, split, true, checks[:10240]...)
 			for _, index := range []int{0, 6826, 6827, 13653, 13654, 20480} {
@@ -46,12 +48,44 @@ func TestLargeBatchesCoverEveryPart(t *testing.T) {
 	})
 }
 
-func TestFindInvalidHasBoundedCost(t *testing.T) {
-	g, checkCount := newCaseGenerator(0), 0
+func TestOnlyASingleCheckRejects(t *testing.T) {
+	checks := signMessages(600, chooseDistinctKey)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	faulty := &verifier{
+		minPartSize: 128, verifyBatch: func([]chain.SignatureCheck) bool { return false },
+		isBatchedAlone: func(*chain.PublicKey) bool { return true },
+	}
+	for _, size := range []int{1, 2, 3, 4, 7, 600} {
+		expectVerdict(t, faulty, true, checks[:size]...)
+		for _, index := range []int{0, size / 2, size - 1} {
+			modified := slices.Clone(checks[:size])
+			modified[index].Message = nil
+			expectVerdict(t, faulty, false, modified...)
+		}
+	}
+}
+
+func TestRejectionChecksEachSignatureAtMostTwice(t *testing.T) {
+	checks, checkCount := signMessages(100, chooseDistinctKey), 0
 	counting := &verifier{minPartSize: 1 << 30, verifyBatch: func(checks []chain.SignatureCheck) bool {
 		checkCount += len(checks)
-		return New().VerifyAll(checks)
+		return getBatchFunction(New())(checks)
 	}}
+	for index := range checks {
+		modified := slices.Clone(checks)
+		modified[index].Message, checkCount = nil, 0
+		if counting.VerifyAll(modified) || checkCount > 2*len(checks) {
+			t.Fatalf("invalid signature %d of %d: accepted, or rejected after %d batched checks", index, len(checks), checkCount)
+		}
+	}
+}
+
+func TestFindInvalidHasBoundedCost(t *testing.T) {
+	g, checkCount := newCaseGenerator(0), 0
+	counting := batchFunction(func(checks []chain.SignatureCheck) bool {
+		checkCount += len(checks)
+		return New().VerifyAll(checks)
+	})
 	checks := signMessages(3, chooseDistinctKey)
 	for _, groupCount := range []int{0, 1, 2, 3, 4, 17, 100} {
 		for _, invalidPercent := range []int{0, 5, 50, 100} {
@@ -134,6 +168,26 @@ func BenchmarkVerifyAll(b *testing.B) {
 					}
 				}
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(1000*b.N*size), "us/signature")
+			})
+		}
+	}
+}
+
+// BenchmarkRejection compares a valid batch with one that has a single wrong signature.
+func BenchmarkRejection(b *testing.B) {
+	verifier := New()
+	for _, size := range []int{16, 256, 4096} {
+		checks := signMessages(size, chooseDistinctKey)
+		for _, isValid := range []bool{true, false} {
+			if !isValid {
+				checks[size/3].Message = nil
+			}
+			b.Run(fmt.Sprintf("size=%d/valid=%t", size, isValid), func(b *testing.B) {
+				for b.Loop() {
+					if verifier.VerifyAll(checks) != isValid {
+						b.Fatal("wrong verdict")
+					}
+				}
 			})
 		}
 	}

@@ -19,7 +19,8 @@ const multipleCount = 4
 // table decompresses only its R points, and each key's scalar becomes four terms with 8 bits per lane, like a
 // randomizer. So all terms share their buckets, which leaves a quarter of the bucket sums and half of the doublings.
 type keyTable struct {
-	// pointIndexes maps an encoding to the index of its first multiple in points.
+	// pointIndexes maps a fixed key to the index of its first multiple in points. The term of -B has index 0 and
+	// no entry, because -B is also a valid key, and two terms must not share their scalars.
 	pointIndexes map[[32]byte]uint16
 	points       []affineBatch
 }
@@ -54,9 +55,11 @@ func computeMultiples(key chain.PublicKey) *keyMultiples {
 func newKeyTable(kernels *kernelSet, keys []chain.PublicKey) *keyTable {
 	table, multiplesByKey := &keyTable{pointIndexes: map[[32]byte]uint16{}}, map[chain.PublicKey]*keyMultiples{}
 	var encodings []*[32]byte
-	for _, key := range append([]chain.PublicKey{*negativeBasePoint}, keys...) {
+	for keyIndex, key := range append([]chain.PublicKey{*negativeBasePoint}, keys...) {
 		if multiples := computeMultiples(key); multiples != nil {
-			table.pointIndexes[key], multiplesByKey[key] = uint16(len(encodings)), multiples
+			if multiplesByKey[key] = multiples; keyIndex != 0 {
+				table.pointIndexes[key] = uint16(len(encodings))
+			}
 			for index := range multiples {
 				encodings = append(encodings, &multiples[index])
 			}
@@ -75,9 +78,9 @@ func newKeyTable(kernels *kernelSet, keys []chain.PublicKey) *keyTable {
 // findKeyRanges sets ranges to the terms of -B and of each distinct key in table, and reports
 // whether table has all of them.
 func (w *workspace) findKeyRanges(table *keyTable) bool {
-	w.ranges = w.ranges[:0]
 	w.tableScalars = resizeSlice(w.tableScalars, batchWidth*len(table.points))
-	for _, encoding := range w.encodings[w.terms.firstWide:] {
+	w.ranges = append(w.ranges[:0], termRange{&table.points[0], &w.tableScalars[0], 0, multipleCount})
+	for _, encoding := range w.encodings[w.terms.firstWide+1:] {
 		index, found := table.pointIndexes[*encoding]
 		if !found {
 			return false
