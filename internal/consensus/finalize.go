@@ -79,8 +79,8 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 	if header := unit.Vote.Header; unit.Body.HasBlock && (header.PayloadSize != 0 || header.IsLastOfEra()) {
 		c.contentHeight = max(c.contentHeight, header.Height)
 	}
-	block, previous := unit.Finalized, unit.PreviousUnit
-	if unit.IsFork || block == c.graph.Genesis || c.isTallyClosed(block) || (previous != nil && previous.Finalized == block) {
+	block := unit.Finalized
+	if unit.IsFork || block == c.graph.Genesis || c.isTallyClosed(block) || repeatsCommit(unit) {
 		return
 	}
 	index := len(c.tallies) - 1
@@ -102,6 +102,16 @@ func (c *Core) countFinalized(unit *dag.Unit) {
 		c.mustDetect = c.mustDetect || c.isStalled()
 		c.mustCertify = c.mustCertify || !block.IsLastOfEra()
 	}
+}
+
+// repeatsCommit reports whether an earlier unit of the creator names the finalized block and the commit hash of unit.
+func repeatsCommit(unit *dag.Unit) bool {
+	for earlier := unit.PreviousUnit; earlier != nil && earlier.Finalized == unit.Finalized; earlier = earlier.PreviousUnit {
+		if earlier.Body.CommitHash == unit.Body.CommitHash {
+			return true
+		}
+	}
+	return false
 }
 
 // advanceFinality detects finality after a bundle, a response or a round, not after every unit.

@@ -194,9 +194,10 @@ func (c *Core) draftUnit(round chain.Round, phase chain.Phase, panorama *dag.Pan
 			return nil, false
 		}
 	}
-	if next := c.chooseFinalized(panorama, finalized, votes[index]); next != finalized {
-		commit := c.commits[next]
-		finalized, commitHash = next, commit.ComputeHash()
+	finalized = c.chooseFinalized(panorama, finalized, votes[index])
+	// After a repair of the ledger, the commit may differ from the one that the previous unit names.
+	if commit, isKnown := c.commits[finalized]; isKnown {
+		commitHash = commit.ComputeHash()
 	}
 	draft.Header.Body = &chain.HeaderBody{
 		Era: c.config.Start.Era, EraID: c.config.Start.ID, Round: round, Phase: phase,

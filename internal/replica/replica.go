@@ -23,6 +23,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage"
@@ -191,6 +192,9 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.leaseRequests.forwardBudget = tokenbucket.New(maxLeaseForwardRate, maxLeaseForwardRate)
 	if err := r.openLog(); err != nil {
 		return nil, err
+	}
+	if err := executor.New(config.Application, config.Store).FinishReplay(r.finalHeights[1]); err != nil {
+		return nil, errors.Join(err, r.Close())
 	}
 	r.initializeFreshness()
 	r.beginStartup()

@@ -11,6 +11,7 @@ type reportState struct {
 	state           State
 	reason          string
 	haltReason      string
+	commitConflict  string
 	role            signing.State
 	heights         chain.FinalHeights
 	evidenceCount   int
@@ -89,12 +90,29 @@ func (r *Replica) reportChanges() {
 		r.recovery.continuity = continuity
 		listener.OnContinuity(continuity)
 	}
+	reason = r.addCommitConflict(state, reason)
 	r.reports.reason = reason
 	if state != r.reports.state {
 		r.reports.state = state
 		r.config.Logger.Info("changed state", "state", state, "reason", reason)
 		listener.OnState(state)
 	}
+}
+
+// addCommitConflict extends the reason of a stall by the differing commit hashes that prevent a certificate, and logs each new conflict.
+func (r *Replica) addCommitConflict(state State, reason string) string {
+	if state != StateNoQuorum || r.core == nil {
+		return reason
+	}
+	conflict := r.core.DescribeCommitConflict()
+	if conflict == "" {
+		return reason
+	}
+	if conflict != r.reports.commitConflict {
+		r.reports.commitConflict = conflict
+		r.config.Logger.Error("the validators' results of one block differ", "cause", conflict)
+	}
+	return reason + "; " + conflict
 }
 
 // reportProofs precedes reportFinality, so that a result that the new heights release finds its proof.

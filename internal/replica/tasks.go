@@ -224,7 +224,12 @@ func (r *Replica) recoverExecution() {
 		if r.err != nil || !r.loadPayload(block) {
 			return
 		}
-		if _, err := executor.New(r.config.Application, r.config.Store).ExecuteBlock(block.Header, r.payloads.entries[block.ID].payload, nil); err != nil {
+		payload := r.payloads.entries[block.ID].payload
+		// Such a block was never reported, and catch-up may bring its certified commit.
+		if block.Height > r.finalHeights[1] && payload.HasAmbiguousVerdict(block.Header.Rules) {
+			return
+		}
+		if _, err := executor.New(r.config.Application, r.config.Store).ExecuteBlock(block.Header, payload, nil); err != nil {
 			r.recordFailure(fmt.Errorf("execute block %d: %w", block.Height, err))
 		}
 		r.releasePayloads(block.Height)

@@ -61,7 +61,7 @@ func (l *Ledger) executeBlock(block *chain.Block, payload *Payload) (outcomes []
 	if err := l.detectDamage(l.scheduleFlushes); err != nil {
 		return nil, err
 	}
-	if !l.isSpeculated(block, 0) {
+	if !l.isSpeculated(block, 0) || payload.isCertifiedVoid(block.Rules) {
 		l.discardSpeculation(0)
 		if height, isDue := l.getDueSnapshot(block.Height); isDue {
 			if err := l.waitForSnapshotRoot(height); err != nil {

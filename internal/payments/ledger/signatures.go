@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ const (
 // signatureState is what is known of a payload's signatures.
 type signatureState struct {
 	verdict atomic.Uint32
+	// hasEmptyCommit is set if the adopted commit has no outcomes.
+	hasEmptyCommit atomic.Bool
 	// isValid marks the entries that came from checked parts. It is nil unless the payload was joined.
 	isValid []bool
 	// checkMutex makes a second caller of CheckSignatures wait for the verdict of the first.
@@ -31,6 +34,21 @@ func (p *Payload) AdoptCommit(commit *chain.Commit) {
 	if commit.OutcomeCount != 0 {
 		p.signatures.verdict.CompareAndSwap(signaturesUnchecked, signaturesValid)
 	}
+	p.signatures.hasEmptyCommit.Store(commit.OutcomeCount == 0)
+}
+
+// negativeBasePoint is the key -B. The vector verifiers of builds without rules version 3 reject some valid batches that have it.
+var negativeBasePoint = chain.PublicKey(slices.Concat([]byte{0x58}, bytes.Repeat([]byte{0x66}, 30), []byte{0xe6}))
+
+// HasAmbiguousVerdict implements application.Payload.
+func (p *Payload) HasAmbiguousVerdict(rules chain.RulesVersion) bool {
+	return rules >= chain.RulesVersion1 && rules <= chain.RulesVersion2 &&
+		slices.ContainsFunc(p.entries, func(entry Entry) bool { return entry.Sender == negativeBasePoint })
+}
+
+// isCertifiedVoid reports whether the adopted commit overrides valid signatures in a block of rules.
+func (p *Payload) isCertifiedVoid(rules chain.RulesVersion) bool {
+	return p.signatures.hasEmptyCommit.Load() && p.HasAmbiguousVerdict(rules)
 }
 
 // IsVoid implements application.Payload.
@@ -87,7 +105,7 @@ func (v *blockView) applyPayload(payload *Payload) ([]byte, error) {
 		return outcomes, err
 	}
 	v.ledger.checkSignatures(payload)
-	if payload.IsVoid() {
+	if payload.IsVoid() || payload.isCertifiedVoid(v.rules) {
 		clear(outcomes)
 		_, err = v.applyEntries(nil)
 	}

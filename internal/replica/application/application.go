@@ -19,6 +19,9 @@ type Payload interface {
 	// AdoptCommit states the certified or stored commit of the payload's block, so that execution
 	// can omit the signature checks.
 	AdoptCommit(commit *chain.Commit)
+	// HasAmbiguousVerdict reports whether a build without chain.RulesVersion3 may have executed the payload as void
+	// in a block of rules, although every signature is valid. Execution then follows the commit of AdoptCommit.
+	HasAmbiguousVerdict(rules chain.RulesVersion) bool
 	// IsVoid reports whether execution has found a wrong signature, and so has dropped every entry. It is safe for concurrent use.
 	IsVoid() bool
 }

@@ -26,14 +26,15 @@ func New(state application.Executor, store *blockstore.Store) Executor {
 	return Executor{state: state, store: store}
 }
 
-// OpenStore opens the block store and executes the stored blocks that state lacks.
+// OpenStore opens the block store and executes the stored blocks that state lacks. It stops before
+// an uncertified one with an ambiguous verdict, which FinishReplay decides.
 func OpenStore(state application.Executor, config blockstore.Config) (*blockstore.Store, error) {
 	config.State = state
 	store, err := blockstore.Open(config)
 	if err != nil {
 		return nil, err
 	}
-	err = New(state, store).replayBlocks()
+	err = New(state, store).replayBlocks(0)
 	if err == nil {
 		err = store.FinishRecovery()
 	}
@@ -43,9 +44,23 @@ func OpenStore(state application.Executor, config blockstore.Config) (*blockstor
 	return store, nil
 }
 
-// replayBlocks executes the stored blocks that follow the last commit, up to the first missing one.
-// It checks the signatures of those above the latest certificate.
-func (e Executor) replayBlocks() error {
+// FinishReplay continues the replay of OpenStore. signedHeight is the highest block for which the log shows that a
+// quorum has signed this node's commit hash. A stored block with an ambiguous verdict keeps its result up to that
+// height. A higher one is deleted with its successors, so that catch-up or consensus executes it again.
+func (e Executor) FinishReplay(signedHeight chain.Height) error {
+	hasNextBlock := func() bool { return e.store.HasBlock(e.store.GetLastCommit().Height + 1) }
+	if !hasNextBlock() {
+		return nil
+	}
+	if err := e.replayBlocks(signedHeight); err != nil || !hasNextBlock() {
+		return err
+	}
+	return e.store.DeleteUnexecutedBlocks()
+}
+
+// replayBlocks executes the stored blocks that follow the last commit, up to the first missing one, or the first
+// one above signedHeight that has an ambiguous verdict and no certificate. It checks the signatures of those above the latest certificate.
+func (e Executor) replayBlocks(signedHeight chain.Height) error {
 	for {
 		record, certified, err := e.store.ReadNextRecord()
 		if errors.Is(err, blockstore.ErrNotFound) {
@@ -55,7 +70,12 @@ func (e Executor) replayBlocks() error {
 		}
 		payload, err := e.state.DecodePayload(record.Payload)
 		if err == nil {
-			if record.Commit.Height <= e.store.GetLoadedCertificateHeight() {
+			if height := record.Commit.Height; height <= e.store.GetLoadedCertificateHeight() {
+				payload.AdoptCommit(&record.Commit)
+			} else if certified == nil && payload.HasAmbiguousVerdict(record.Block.Rules) {
+				if height > signedHeight && !e.store.IsStoredBlockCertified(height) {
+					return nil
+				}
 				payload.AdoptCommit(&record.Commit)
 			}
 			_, err = e.ExecuteBlock(record.Block, payload, certified)

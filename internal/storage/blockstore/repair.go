@@ -194,14 +194,27 @@ func (s *Store) reconcileStoredBlock(commit chain.Commit, outcomes []byte) (isSt
 		s.logWarning("replacing a block whose stored outcomes differ from its execution", "height", commit.Height)
 		return false, s.excludeBlocks(&exclusion{first: commit.Height, last: commit.Height})
 	}
-	certificate, _ := s.NewReader().findStoredCertificate(commit.Height, 1, maxHeight)
-	if certificate != nil || commit.Height <= s.loadedCertificateHeight {
+	if s.IsStoredBlockCertified(commit.Height) {
 		return true, fmt.Errorf("the certified block %d is stored with commit hash %s, but executes to %s; %s",
 			commit.Height, stored.Commit.ComputeHash(), commit.ComputeHash(), LedgerRepair)
 	}
 	s.logWarning("deleting uncertified blocks whose stored results differ from their execution",
 		"first_height", commit.Height)
-	return false, s.excludeBlocks(&exclusion{first: commit.Height, last: maxHeight})
+	return false, s.DeleteUnexecutedBlocks()
+}
+
+// IsStoredBlockCertified reports whether the store's files have a certificate at or above the stored block at height.
+func (s *Store) IsStoredBlockCertified(height chain.Height) bool {
+	if height <= s.loadedCertificateHeight {
+		return true
+	}
+	certificate, _ := s.NewReader().findStoredCertificate(height, 1, maxHeight)
+	return certificate != nil
+}
+
+// DeleteUnexecutedBlocks deletes the blocks above the last commit, of which none may be certified.
+func (s *Store) DeleteUnexecutedBlocks() error {
+	return s.excludeBlocks(&exclusion{first: s.GetLastCommit().Height + 1, last: maxHeight})
 }
 
 // excludeBlocks removes the blocks of excluded from every segment.

@@ -20,6 +20,9 @@ import (
 // ForgedPrefix starts the entries that stand for a transfer with a bad signature.
 const ForgedPrefix = "forged"
 
+// AmbiguousPrefix starts the entries that stand for a valid transfer that earlier builds may have rejected.
+const AmbiguousPrefix = "ambiguous"
+
 // Payload is a list of opaque entries.
 type Payload struct {
 	Entries []string
@@ -28,6 +31,8 @@ type Payload struct {
 	encoded       []byte
 	// isTrusted is set if execution omits the check for forged entries, and isVoid if it found one.
 	isTrusted, isVoid bool
+	// hasEmptyCommit is set if the adopted commit drops every entry, and dropsEntries if execution does.
+	hasEmptyCommit, dropsEntries bool
 }
 
 // NewPayload returns the payload that holds entries.
@@ -41,14 +46,21 @@ func (p *Payload) GetBytes() []byte { return p.encoded }
 // AdoptCommit implements application.Payload.
 func (p *Payload) AdoptCommit(commit *chain.Commit) {
 	p.isTrusted = commit.OutcomeRoot != computeOutcomeRoot(commit.BlockID, make([]byte, len(p.Entries)))
+	p.hasEmptyCommit = !p.isTrusted
+}
+
+// HasAmbiguousVerdict implements application.Payload.
+func (p *Payload) HasAmbiguousVerdict(rules chain.RulesVersion) bool {
+	return rules <= chain.RulesVersion2 && slices.ContainsFunc(p.Entries, func(entry string) bool { return strings.HasPrefix(entry, AmbiguousPrefix) })
 }
 
 // IsVoid implements application.Payload.
 func (p *Payload) IsVoid() bool { return p.isVoid }
 
-// checkEntries sets p.isVoid, as the first execution of block does.
-func (p *Payload) checkEntries(block *chain.Block) {
+// checkEntries sets p.isVoid and p.dropsEntries, as the first execution of block does. rejectsAmbiguous is Application.RejectsAmbiguousEntries.
+func (p *Payload) checkEntries(block *chain.Block, rejectsAmbiguous bool) {
 	p.isVoid = block.Rules >= chain.RulesVersion1 && !p.isTrusted && slices.ContainsFunc(p.Entries, isForged)
+	p.dropsEntries = p.isVoid || (p.hasEmptyCommit || rejectsAmbiguous && !p.isTrusted) && p.HasAmbiguousVerdict(block.Rules)
 }
 
 func appendEntries(buffer []byte, entries []string) []byte {
@@ -88,6 +100,8 @@ type Application struct {
 	TrustedCount int
 	// SendsTopUps enables CollectTopUp.
 	SendsTopUps bool
+	// RejectsAmbiguousEntries makes a block with an entry of AmbiguousPrefix void, as an earlier build may.
+	RejectsAmbiguousEntries bool
 
 	network    *chain.Network
 	fileSystem storage.FS
@@ -188,12 +202,12 @@ func (a *Application) Execute(block *chain.Block, payload application.Payload) (
 		}
 	}
 	var outcomes []byte
-	if payload.(*Payload).checkEntries(block); payload.(*Payload).isTrusted {
+	if payload.(*Payload).checkEntries(block, a.RejectsAmbiguousEntries); payload.(*Payload).isTrusted {
 		a.TrustedCount++
 	}
 	for _, entry := range payload.(*Payload).Entries {
 		entry = strings.Clone(trimPadding(entry))
-		isNew := !a.isExecuted[entry] && !payload.IsVoid()
+		isNew := !a.isExecuted[entry] && !payload.(*Payload).dropsEntries
 		outcomes = codec.AppendBool(outcomes, isNew)
 		if isNew {
 			a.isExecuted[entry], a.executed = true, append(a.executed, entry)

@@ -34,10 +34,10 @@ func (a *Application) Speculate(block *chain.Block, payload application.Payload)
 	}
 	var result speculatedBlock
 	var outcomes []byte
-	payload.(*Payload).checkEntries(block)
+	payload.(*Payload).checkEntries(block, a.RejectsAmbiguousEntries)
 	for _, entry := range payload.(*Payload).Entries {
 		entry = strings.Clone(trimPadding(entry))
-		isNew := !a.isExecuted[entry] && !isApplied[entry] && !payload.IsVoid()
+		isNew := !a.isExecuted[entry] && !isApplied[entry] && !payload.(*Payload).dropsEntries
 		outcomes = codec.AppendBool(outcomes, isNew)
 		if isNew {
 			isApplied[entry], result.applied = true, append(result.applied, entry)
