@@ -38,7 +38,7 @@ const (
 	archiveMarkerName = "archive"
 )
 
-var indexNames = []string{"transfers", "nonces", "accounts"}
+var indexNames = []string{"transfers", "nonces", "accounts", "seals", "outcomes"}
 
 func (h *Home) buildStoreConfig() blockstore.Config {
 	return blockstore.Config{FS: h.FS, Directory: h.getPath(blocksDirectory), Network: h.Network, Logger: h.Logger}

@@ -152,7 +152,7 @@ func (n *node) collectPayments(w *metricWriter) {
 	for reason, count := range refusalCounts {
 		writeMetric(w, "submission_refusals_total", "Refused submissions.", count, "reason", string(reason))
 	}
-	for name, index := range map[string]blockindex.Stats{"transfers": stats.TransferIndex, "accounts": stats.AccountIndex} {
+	for name, index := range map[string]blockindex.Stats{"transfers": stats.TransferIndex, "accounts": stats.AccountIndex, "seals": stats.SealStore, "outcomes": stats.OutcomeStore} {
 		writeMetric(w, "index_memory_entries", "Index entries that are not written yet.", index.TableEntries, "index", name)
 		writeMetric(w, "index_disk_bytes", "Size of the index files.", index.DiskBytes, "index", name)
 		writeMetric(w, "index_errors_total", "Failed reads and writes of index files.", index.ErrorCount, "index", name)

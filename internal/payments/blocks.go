@@ -48,17 +48,25 @@ func buildHeader(block *chain.Block, commit chain.Commit) api.Block {
 }
 
 func (s *Service) newOrderedBlock(block *chain.Block, commit chain.Commit) *orderedBlock {
-	ordered := &orderedBlock{header: buildHeader(block, commit)}
-	if block.Rules >= chain.RulesVersion2 {
-		ordered.fee = s.config.Network.GetParametersAt(block.Height).TransferFee
+	return &orderedBlock{header: buildHeader(block, commit), fee: s.getFee(&commit)}
+}
+
+// getFee returns what each sender has paid in the block of commit.
+func (s *Service) getFee(commit *chain.Commit) uint64 {
+	if !commit.IsExtended {
+		return 0
 	}
-	return ordered
+	return s.config.Network.GetParametersAt(commit.Height).TransferFee
+}
+
+// buildFinalResult returns a final result without its threshold and inclusion.
+func buildFinalResult(commit *chain.Commit, fee uint64, index uint32, id chain.Hash, outcome transfer.Outcome) api.Result {
+	return api.Result{ID: id, Status: api.StatusFinal, Outcome: outcome, Height: commit.Height, Index: index, Time: commit.Time, Fee: fee}
 }
 
 // buildResult returns the final result of the entry at index, without its threshold.
 func (b *orderedBlock) buildResult(index uint32, withInclusion bool) api.Result {
-	result := api.Result{ID: b.ids[index], Status: api.StatusFinal, Outcome: b.outcomes[index], Height: b.header.Commit.Height, Index: index}
-	result.Time, result.Fee = b.header.Commit.Time, b.fee
+	result := buildFinalResult(&b.header.Commit, b.fee, index, b.ids[index], b.outcomes[index])
 	if withInclusion {
 		b.treeOnce.Do(func() {
 			b.commit = new(b.header.Commit)

@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -31,7 +33,9 @@ type testNode struct {
 	tb         testing.TB
 	network    *chain.Network
 	fileSystem *memfs.FS
-	isArchive  bool
+	// blockFS is the view of fileSystem that the block store uses, unless it is nil.
+	blockFS   storage.FS
+	isArchive bool
 }
 
 func newTestNode(tb testing.TB, isArchive bool) *testNode {
@@ -56,7 +60,7 @@ func (n *testNode) openNode() {
 		FS: n.fileSystem, Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
 	})
 	store, err := executor.OpenStore(n.GetApplication(), blockstore.Config{
-		FS: n.fileSystem, Directory: "/blocks", Network: n.network,
+		FS: cmp.Or[storage.FS](n.blockFS, n.fileSystem), Directory: "/blocks", Network: n.network,
 		DiskCap: 1 << 30, Archive: n.isArchive, ReservedBytes: n.GetDiskUsage, Observer: n.Service,
 	})
 	n.checkError(err)

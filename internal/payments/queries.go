@@ -57,13 +57,19 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 	if isQueued {
 		return pending, unavailable
 	}
-	// An index that is still incomplete after the wait may have the transfer already.
-	waitErr := waitWithTimeout(ctx, errIndexIncomplete, func(ctx context.Context) error {
-		return s.waitUntilIndexed(ctx, s.transferIndex, executedHeight)
-	})
+	search := &transferSearch{id: id, withInclusion: withInclusion}
+	searchBlocks := func() {
+		_ = s.findTransfers([]*transferSearch{search}, executedHeight, func() error { return nil }) // Only beginStep fails it.
+	}
+	var waitErr error
+	if searchBlocks(); search.needsIndex() {
+		// An index that is still incomplete after the wait may have the transfer already.
+		waitErr = waitWithTimeout(ctx, errIndexIncomplete, func(ctx context.Context) error {
+			return s.waitUntilIndexed(ctx, s.transferIndex, executedHeight)
+		})
+		searchBlocks()
+	}
 	searched := s.store.ListRanges().Clip(1, executedHeight)
-	search := &transferSearch{id: id}
-	_ = s.findTransfers([]*transferSearch{search}, executedHeight, withInclusion, func() error { return nil }) // Only beginStep fails it.
 	if !search.isFound() {
 		notFound := fmt.Errorf("transfer %s: %w; the heights searched are %s", id, api.ErrNotFound, searched)
 		if gaps := s.store.ListGaps(); len(gaps) > 0 {

@@ -7,7 +7,8 @@
 //     Those heights never fall, and every read uses them in every state. The exceptions
 //     are early summit proofs and provisional results, which a client uses only after it has verified the proof.
 //  2. A node that is catching up or halted serves no balance and no negative result.
-//  3. The loop only queues events. Look-ups, Merkle paths and deliveries run on other goroutines.
+//  3. The loop only queues events and appends records. Look-ups, Merkle paths and deliveries run on other goroutines.
+//  4. Submit reads no block and no index, so a late or repeated transfer delays no other.
 package payments
 
 import (
@@ -24,10 +25,12 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/blockindex"
+	"github.com/bulrush-network/bulrush/internal/payments/chunkstore"
 	"github.com/bulrush-network/bulrush/internal/payments/expiry"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/notify"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -76,6 +79,8 @@ type Stats struct {
 	Pool mempool.Stats
 	// TransferIndex maps ids to blocks. AccountIndex is zero unless the node is an archive.
 	TransferIndex, AccountIndex blockindex.Stats
+	// SealStore and OutcomeStore have only DiskBytes and ErrorCount.
+	SealStore, OutcomeStore blockindex.Stats
 	// WaiterCount is the number of submitted transfers whose clients wait for a result.
 	WaiterCount int
 	// CachedTransfers is the size of the block caches.
@@ -103,6 +108,11 @@ type Service struct {
 	store                       *blockstore.Store
 	transferIndex, accountIndex *blockindex.Index
 	expiryProver                *expiry.Prover
+	// sealStore has the seals, and outcomeStore the outcome trees of the latest large blocks.
+	sealStore, outcomeStore *chunkstore.Store
+	// prunedGaps are the gaps of the block store at the last pruning of those two.
+	prunedGaps  atomic.Pointer[chain.HeightRanges]
+	settlements *settlementQueue
 	// unindexedSize is the cache size of the blocks since the last notifyIndexes.
 	unindexedSize atomic.Int64
 	// storeChanged is broadcast when the store's last commit has risen.
@@ -188,6 +198,8 @@ func New(config Config) *Service {
 	service.application = &paymentApplication{Executor: config.Ledger, Pool: service.pool, service: service}
 	service.report.Store(&report{refusalReason: api.ReasonCatchingUp})
 	service.waiters = newWaiterSet(func() *chain.FinalHeights { return &service.report.Load().heights })
+	service.settlements = newSettlementQueue(service.settleTransfers)
+	service.openChunkStores()
 	return service
 }
 
@@ -196,7 +208,7 @@ func (s *Service) GetApplication() application.Application { return s.applicatio
 
 // Start opens the indexes over store and starts the background goroutines.
 func (s *Service) Start(store *blockstore.Store) (err error) {
-	s.store, s.expiryProver = store, expiry.NewProver(s.config.Network, s.config.Ledger, store)
+	s.store, s.expiryProver = store, expiry.NewProver(s.config.Network, s.config.Ledger, store, s.sealStore)
 	if s.transferIndex, err = s.openIndex("transfers", s.visitIDs); err != nil {
 		return err
 	}
@@ -211,6 +223,7 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 		// The index of a former archive would stay outside the disk cap.
 		return errors.Join(err, s.Close())
 	}
+	s.pruneChunkStores()
 	s.waiters.startDispatcher()
 	return nil
 }
@@ -260,12 +273,22 @@ func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
 func (s *Service) Close() (err error) {
 	s.updateReport(func(next *report) { next.refusalReason, next.isClosed = api.ReasonHalted, true })
 	s.waiters.stopDispatcher()
+	s.settlements.stopWorkers()
+	if s.expiryProver != nil {
+		s.expiryProver.Close()
+	}
+	s.sealStore.Close()
+	s.outcomeStore.Close()
 	s.forEachIndex(func(index *blockindex.Index) { err = errors.Join(err, index.Close()) })
 	return err
 }
 
 // GetDiskUsage returns the size of the indexes, for blockstore.Config.ReservedBytes. It does not block.
+// Before Start it is 0, and MeasureIndexFiles applies.
 func (s *Service) GetDiskUsage() (size int64) {
+	if s.store != nil {
+		size = s.sealStore.GetDiskUsage() + s.outcomeStore.GetDiskUsage()
+	}
 	s.forEachIndex(func(index *blockindex.Index) { size += index.GetStats().DiskBytes })
 	return size
 }
@@ -274,6 +297,7 @@ func (s *Service) GetDiskUsage() (size int64) {
 func (s *Service) GetStats() Stats {
 	stats := s.waiters.getStats()
 	stats.Pool, stats.TransferIndex = s.pool.GetStats(), s.transferIndex.GetStats()
+	stats.SealStore, stats.OutcomeStore = getChunkStoreStats(s.sealStore), getChunkStoreStats(s.outcomeStore)
 	stats.CachedTransfers = s.recentBlocks.getSize() + s.loadedBlocks.getSize()
 	if s.accountIndex != nil {
 		stats.AccountIndex = s.accountIndex.GetStats()
@@ -293,6 +317,7 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 	if isReplay := a.service.store == nil; isReplay {
 		a.service.limitReplayHeap()
 	}
+	sealStart := transfer.GetSealEnd(new(a.service.config.Ledger.GetLastCommit()))
 	commit, outcomes, err := a.Executor.Execute(block, payload)
 	if err != nil {
 		return commit, nil, err
@@ -306,6 +331,7 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 		}
 	}
 	a.service.recentBlocks.putBlock(ordered)
+	a.service.storeRecords(ordered, sealStart)
 	return commit, outcomes, nil
 }
 
@@ -331,6 +357,7 @@ func (s *Service) OnAppend(record *blockstore.Record) {
 func (s *Service) notifyIndexes() {
 	s.unindexedSize.Store(0)
 	s.forEachIndex((*blockindex.Index).NotifyChanged)
+	s.pruneChunkStores()
 }
 
 // OnRestore implements blockstore.Observer.

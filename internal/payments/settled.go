@@ -4,115 +4,147 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/payments/mempool"
+	"github.com/bulrush-network/bulrush/internal/payments/expiry"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
-// settlementSearch finds the results of one request's settled transfers: those that an executed block has ordered or expired.
-type settlementSearch struct {
-	service   *Service
-	request   *api.SubmitRequest
-	decisions []mempool.Decision
-	owner     *submission
+// settlement is the search for the result of a submitted transfer that an executed block has ordered or expired.
+type settlement struct {
+	waiter *waiter
+	key    transfer.Key
+	// executedHeight is at or above that block.
+	executedHeight chain.Height
+	// isOrdered is false until the replay set or a seal shows the order.
+	isOrdered bool
 	// unavailableReason is set on a node that does not follow the chain, and so cannot wait for a threshold.
 	unavailableReason api.Reason
-	// deadline is the time after which no search begins.
-	deadline time.Time
-	// searches has an element for each index of the request whose transfer a block may hold.
-	searches map[int]*transferSearch
-	// interruption is set if the search ended early, so that a transfer that it has not found may be in a block.
-	interruption api.Reason
+
+	search transferSearch
+	// sealErr is the error of the last search for the seal.
+	sealErr error
 }
 
-func (c *settlementSearch) getKey(index int) transfer.Key {
-	return c.request.Transfers[index].GetKey(c.decisions[index].ID)
-}
-
-// deliverResults delivers or queues the result of each of indexes.
-func (c *settlementSearch) deliverResults(ctx context.Context, indexes []int) {
-	waiters := c.service.waiters
-	ctx, cancel := context.WithTimeout(ctx, c.request.Timeout)
-	defer cancel()
-	c.deadline = time.Now().Add(briefTimeout)
-	c.searchBlocks(ctx, indexes)
-	// In this order no seal is rebuilt twice.
-	slices.SortFunc(indexes, func(a, b int) int { return transfer.CompareKeys(c.getKey(a), c.getKey(b)) })
-	var unknownResults []api.Result
-	var pendingResults []pendingResult
-	for _, index := range indexes {
-		id := c.decisions[index].ID
-		pending, reason := c.findResult(ctx, index)
-		if reason == "" && (c.unavailableReason == "" || pending.isDue(waiters.getHeights())) {
-			pending.waiter = waiters.addWaiter(c.owner, index, id, false)
-			pendingResults = append(pendingResults, pending)
-		} else {
-			unknownResults = append(unknownResults, buildAttemptResult(index, id, api.StatusUnknown, cmp.Or(c.unavailableReason, reason)))
-		}
+// bindResult addresses a final or expired result to the settlement's waiter.
+func (c *settlement) bindResult(pending pendingResult, heights *chain.FinalHeights) pendingResult {
+	if c.unavailableReason != "" && !pending.isDue(heights) {
+		return c.buildUnknownResult(c.unavailableReason)
 	}
-	waiters.queuePendingResults(waiters.deliverPendingResults(pendingResults))
-	waiters.deliverResults(c.owner, unknownResults)
+	pending.waiter = c.waiter
+	return pending
 }
 
-// beginStep precedes each operation that can read a file.
-func (c *settlementSearch) beginStep(ctx context.Context) error {
-	if time.Now().After(c.deadline) {
-		return context.DeadlineExceeded
-	}
-	return quota.GetTask(ctx).BeginStep()
+func (c *settlement) buildUnknownResult(reason api.Reason) pendingResult {
+	return pendingResult{waiter: c.waiter, result: buildAttemptResult(c.waiter.requestIndex, c.key.ID, api.StatusUnknown, cmp.Or(c.unavailableReason, reason))}
 }
 
-// searchBlocks searches for all transfers at once, because a cache holds few large blocks.
-func (c *settlementSearch) searchBlocks(ctx context.Context, indexes []int) {
-	s, through := c.service, chain.Height(0)
-	c.searches = map[int]*transferSearch{}
-	for _, index := range indexes {
-		if decision := &c.decisions[index]; decision.Verdict != mempool.VerdictExpired {
-			c.searches[index], through = &transferSearch{id: decision.ID}, max(through, decision.Height)
-		}
-	}
-	if len(c.searches) == 0 {
+// queueSettlements does not block. task belongs to the client of lane.
+func (s *Service) queueSettlements(lane settlementLane, task *quota.Task, settlements []*settlement) {
+	if len(settlements) == 0 {
 		return
 	}
-	if waitWithTimeout(ctx, errIndexIncomplete, func(ctx context.Context) error { return s.waitUntilIndexed(ctx, s.transferIndex, through) }) != nil {
-		c.interruption = api.ReasonTimeout
-	} else if s.findTransfers(slices.Collect(maps.Values(c.searches)), through, c.request.WithInclusion, func() error { return c.beginStep(ctx) }) != nil {
-		c.interruption = api.ReasonOverloaded
+	var results []pendingResult
+	for _, excess := range s.settlements.pushSettlements(lane, task, settlements) {
+		reason := api.ReasonOverloaded
+		if s.report.Load().isClosed {
+			reason = api.ReasonHalted
+		}
+		results = append(results, excess.buildUnknownResult(reason))
 	}
+	s.waiters.deliverOrQueueResults(results)
 }
 
-// findResult returns a final or expired result without its waiter, or the reason why the node can show neither.
-func (c *settlementSearch) findResult(ctx context.Context, index int) (pendingResult, api.Reason) {
-	s, decision, search := c.service, &c.decisions[index], c.searches[index]
-	switch {
-	case decision.Verdict == mempool.VerdictExpired:
-		return newExpiredResult(c.owner, decision.Height), ""
-	case search.isFound():
-		return newFinalResult(c.owner, search.result), ""
-	case c.interruption != "" || c.beginStep(ctx) != nil:
-		return pendingResult{}, cmp.Or(c.interruption, api.ReasonOverloaded)
+// settleTransfers delivers or queues the result of each of batch, or moves it to the lane that may wait.
+// ctx ends only with the service, which then completes all waiters.
+func (s *Service) settleTransfers(ctx context.Context, lane settlementLane, batch []*settlement) {
+	batch = s.settleExpired(ctx, lane, slices.DeleteFunc(batch, func(queued *settlement) bool { return queued.waiter.isDone.Load() }))
+	if s.searchSettlements(ctx, lane, batch) != nil {
+		return
 	}
-	err := search.err
-	// The index lacks the transfers of pruned blocks too. Only a seal shows that one was never ordered.
-	if key := c.getKey(index); decision.Verdict == mempool.VerdictForgotten && s.expiryProver.IsSealed(key) {
-		proofs, proofErr := s.expiryProver.ProveKeys(ctx, []transfer.Key{key})
-		if proofErr == nil && proofs[0].Absence != nil {
-			return newExpiredResult(c.owner, proofs[0].Height), ""
+	var results []pendingResult
+	var postponed []*settlement
+	for _, searched := range batch {
+		err := cmp.Or(searched.search.err, searched.sealErr)
+		switch _, isPruned := errors.AsType[*api.PrunedError](err); {
+		case searched.search.isFound():
+			results = append(results, searched.bindResult(newFinalResult(searched.waiter.submission, searched.search.result), s.waiters.getHeights()))
+		case !lane.mayWait && (searched.search.needsIndex() || errors.Is(searched.sealErr, expiry.ErrNeedsRebuild)):
+			postponed = append(postponed, searched)
+		case err == nil || isPruned:
+			results = append(results, searched.buildUnknownResult(api.ReasonPruned))
+		default:
+			results = append(results, searched.buildUnknownResult(api.ReasonCatchingUp))
 		}
-		err = cmp.Or(err, proofErr)
 	}
-	switch _, isPruned := errors.AsType[*api.PrunedError](err); {
-	case err == nil || isPruned:
-		return pendingResult{}, api.ReasonPruned
-	case ctx.Err() != nil:
-		return pendingResult{}, api.ReasonTimeout
-	default:
-		return pendingResult{}, api.ReasonCatchingUp
+	s.waiters.deliverOrQueueResults(results)
+	s.queueSettlements(settlementLane{connectionID: lane.connectionID, mayWait: true}, quota.GetTask(ctx), postponed)
+}
+
+// settleExpired completes the settlements that their seals do not list, and returns the others.
+// The index cannot show an expiry, because it lacks the transfers of pruned blocks too.
+func (s *Service) settleExpired(ctx context.Context, lane settlementLane, batch []*settlement) []*settlement {
+	var results []pendingResult
+	batch = slices.DeleteFunc(batch, func(checked *settlement) bool {
+		if checked.isOrdered {
+			return false
+		}
+		if lane.mayWait {
+			// The next seal may take seconds.
+			s.waiters.deliverOrQueueResults(results)
+			results = nil
+		}
+		var proof api.ExpiryProof
+		if proof, checked.sealErr = s.findSealEntry(ctx, checked, lane.mayWait); proof.Absence == nil {
+			checked.isOrdered = checked.sealErr == nil
+			return false
+		}
+		results = append(results, checked.bindResult(newExpiredResult(checked.waiter.submission, proof.Height), s.waiters.getHeights()))
+		return true
+	})
+	s.waiters.deliverOrQueueResults(results)
+	return batch
+}
+
+func (s *Service) findSealEntry(ctx context.Context, searched *settlement, mayWait bool) (api.ExpiryProof, error) {
+	if err := quota.GetTask(ctx).BeginStep(); err != nil {
+		return api.ExpiryProof{}, err
+	} else if !s.expiryProver.IsSealed(searched.key) {
+		// The ledger is closed, or ahead of the store.
+		return api.ExpiryProof{}, errIndexIncomplete
+	} else if !mayWait || searched.waiter.isDone.Load() {
+		return s.expiryProver.ProveStoredKey(searched.key)
 	}
+	proofs, err := s.expiryProver.ProveKeys(ctx, []transfer.Key{searched.key})
+	if err != nil {
+		return api.ExpiryProof{}, err
+	}
+	return proofs[0], nil
+}
+
+// searchSettlements searches for all transfers at once, so that each block is read once. It fails only if ctx ends.
+func (s *Service) searchSettlements(ctx context.Context, lane settlementLane, batch []*settlement) error {
+	var searches []*transferSearch
+	var through chain.Height
+	for _, searched := range batch {
+		searched.search = transferSearch{id: searched.key.ID, withInclusion: searched.waiter.submission.withInclusion}
+		if searched.isOrdered || !s.expiryProver.PrecedesStoredBlocks(searched.key) {
+			searches, through = append(searches, &searched.search), max(through, searched.executedHeight)
+		}
+	}
+	if len(searches) == 0 {
+		return ctx.Err()
+	}
+	task := quota.GetTask(ctx)
+	if lane.mayWait {
+		task.EndStep()
+		// An index that is still incomplete after the wait may have the transfers already.
+		_ = waitWithTimeout(ctx, errIndexIncomplete, func(ctx context.Context) error {
+			return cmp.Or(s.waitUntilIndexed(ctx, s.transferIndex, through), s.transferIndex.WaitUntilCovered(ctx, 1, through))
+		})
+	}
+	return cmp.Or(s.findTransfers(searches, through, task.BeginStep), ctx.Err())
 }

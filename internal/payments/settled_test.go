@@ -98,7 +98,12 @@ func TestTransferOfAMissingBlockIsNeverCalledExpired(t *testing.T) {
 		node.loadedBlocks.byHeight, node.loadedBlocks.order, node.loadedBlocks.size = nil, nil, 0
 		node.loadedBlocks.mutex.Unlock()
 		node.submitTransfers(33, sent[2]).expectResult(api.StatusUnknown, api.ReasonPruned)
-		node.submitTransfers(33, pooltest.NewTransfer(1, 3, 9, 2)).expectResult(api.StatusUnknown, api.ReasonPruned)
+		// The stored seal shows that no block has ordered this transfer. Without it, the missing block may have.
+		unordered := pooltest.NewTransfer(1, 3, 9, 2)
+		node.submitTransfers(33, unordered).expectResult(api.StatusExpired, "")
+		node.deleteSeals()
+		node.submitTransfers(33, sent[2]).expectResult(api.StatusUnknown, api.ReasonPruned)
+		node.submitTransfers(33, unordered).expectResult(api.StatusUnknown, api.ReasonPruned)
 		node.submitTransfers(33, sent[3]).expectResult(api.StatusFinal, "")
 	})
 }

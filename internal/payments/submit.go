@@ -36,21 +36,28 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 			}
 		},
 	})
-	var settledIndexes []int
+	var expiredResults []pendingResult
+	var settlements []*settlement
 	for index := range decisions {
 		switch decision := &decisions[index]; decision.Verdict {
 		case mempool.VerdictQueued:
 		case mempool.VerdictRefused:
 			results = append(results, buildAttemptResult(index, decision.ID, api.StatusRefused, decision.Reason))
 		default:
-			settledIndexes = append(settledIndexes, index)
+			added := &settlement{
+				waiter: s.waiters.addWaiter(owner, index, decision.ID, false), key: request.Transfers[index].GetKey(decision.ID),
+				executedHeight: decision.Height, isOrdered: decision.Verdict == mempool.VerdictOrdered, unavailableReason: unavailableReason,
+			}
+			if decision.Verdict == mempool.VerdictExpired {
+				expiredResults = append(expiredResults, added.bindResult(newExpiredResult(owner, decision.Height), &current.heights))
+			} else {
+				settlements = append(settlements, added)
+			}
 		}
 	}
 	s.waiters.deliverResults(owner, results)
-	if len(settledIndexes) > 0 {
-		search := settlementSearch{service: s, request: request, decisions: decisions, owner: owner, unavailableReason: unavailableReason}
-		search.deliverResults(ctx, settledIndexes)
-	}
+	s.waiters.deliverOrQueueResults(expiredResults)
+	s.queueSettlements(settlementLane{connectionID: request.ConnectionID}, quota.GetTask(ctx), settlements)
 	s.waiters.armSubmission(ctx, owner, request.Timeout-time.Since(start))
 }
 

@@ -3,6 +3,7 @@ package payments
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -14,13 +15,18 @@ import (
 const (
 	// recentBlockCount is the number of blocks that a search tries first, usually without a read of the index's files.
 	recentBlockCount = 64
+	// windowBlockCount is the number that it tries next. They cover about one default expiry window, in few files.
+	windowBlockCount = 2048
 	// maxCandidateHeights is far above the number of 40-bit hash collisions that one id can have.
 	maxCandidateHeights = 64
+	// maxSearchesPerStep bounds the time of one step of the caller's CPU budget.
+	maxSearchesPerStep = 256
 )
 
 // transferSearch is the search for one id in the stored blocks.
 type transferSearch struct {
-	id chain.Hash
+	id            chain.Hash
+	withInclusion bool
 	// result has no threshold. It stays zero if no searched block has the id.
 	result api.Result
 	// err applies to a zero result. It is an *api.PrunedError if the index names a block that is lost.
@@ -29,52 +35,106 @@ type transferSearch struct {
 
 func (t *transferSearch) isFound() bool { return t.result.Status == api.StatusFinal }
 
+// needsIndex reports whether the search may succeed once the index is complete.
+func (t *transferSearch) needsIndex() bool {
+	return !t.isFound() && errors.Is(t.err, errIndexIncomplete)
+}
+
 func (t *transferSearch) compareID(id *chain.Hash) int { return bytes.Compare(t.id[:], id[:]) }
 
-// findTransfers searches the stored blocks up to through, and loads each block once. It calls
-// beginStep before each read of the index or of a block, and stops at that function's first error.
-func (s *Service) findTransfers(searches []*transferSearch, through chain.Height, withInclusion bool, beginStep func() error) error {
+func failSearches(searches []*transferSearch, err error) {
+	for _, search := range searches {
+		search.err = cmp.Or(search.err, err)
+	}
+}
+
+// findTransfers searches the executed blocks up to through, without waiting for the index, and loads each block at most
+// once. It calls beginStep before each read of the index or of a block, and stops at that function's first error.
+func (s *Service) findTransfers(searches []*transferSearch, through chain.Height, beginStep func() error) error {
 	searches = slices.SortedFunc(slices.Values(searches), func(a, b *transferSearch) int { return a.compareID(&b.id) })
-	recentHeight := through - min(through, recentBlockCount)
-	for _, searched := range [...]chain.HeightRange{{First: recentHeight + 1, Last: through}, {First: 1, Last: recentHeight}} {
-		candidates := map[chain.Height][]*transferSearch{}
-		for _, search := range searches {
+	for _, search := range searches {
+		search.err = nil
+	}
+	indexedHeight := min(through, s.transferIndex.GetIndexedHeight())
+	last := indexedHeight
+	for _, blockCount := range [...]chain.Height{recentBlockCount, windowBlockCount, indexedHeight} {
+		searched := chain.HeightRange{First: last - min(last, blockCount) + 1, Last: last}
+		if err := s.searchIndexedBlocks(searches, searched, beginStep); err != nil {
+			return err
+		}
+		if searches = slices.DeleteFunc(searches, (*transferSearch).isFound); last == indexedHeight && len(searches) > 0 {
+			s.searchUnindexedBlocks(searches, chain.HeightRange{First: indexedHeight + 1, Last: through})
+			searches = slices.DeleteFunc(searches, (*transferSearch).isFound)
+		}
+		if last = searched.First - 1; last == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// searchUnindexedBlocks uses only the cache, which holds those blocks unless the index is far behind.
+func (s *Service) searchUnindexedBlocks(searches []*transferSearch, heights chain.HeightRange) {
+	if storedHeight := s.store.GetLastCommit().Height; storedHeight < heights.Last {
+		failSearches(searches, errIndexIncomplete)
+		heights.Last = storedHeight
+	}
+	for height := heights.Last; height >= heights.First; height-- {
+		block := s.recentBlocks.getBlock(height)
+		if block == nil {
+			if len(s.store.ListRanges().Clip(heights.First, height)) > 0 {
+				failSearches(searches, errIndexIncomplete)
+			}
+			return
+		}
+		block.searchIDs(searches)
+	}
+}
+
+func (s *Service) searchIndexedBlocks(searches []*transferSearch, searched chain.HeightRange, beginStep func() error) error {
+	candidates := map[chain.Height][]*transferSearch{}
+	for _, search := range searches {
+		if err := beginStep(); err != nil {
+			return err
+		}
+		heights, isComplete := s.transferIndex.FindHeights((*blockindex.Key)(&search.id), searched.First, searched.Last, maxCandidateHeights)
+		for _, height := range heights {
+			candidates[height] = append(candidates[height], search)
+		}
+		if !isComplete {
+			search.err = errIndexIncomplete
+		}
+	}
+	for _, height := range slices.Sorted(maps.Keys(candidates)) {
+		for batch := range slices.Chunk(candidates[height], maxSearchesPerStep) {
 			if err := beginStep(); err != nil {
 				return err
 			}
-			heights, isComplete := s.transferIndex.FindHeights((*blockindex.Key)(&search.id), searched.First, searched.Last, maxCandidateHeights)
-			for _, height := range heights {
-				candidates[height] = append(candidates[height], search)
-			}
-			if !isComplete {
-				search.err = errIndexIncomplete
-			}
+			s.searchBlock(height, batch)
 		}
-		for _, height := range slices.Sorted(maps.Keys(candidates)) {
-			if err := beginStep(); err != nil {
-				return err
-			}
-			s.searchBlock(height, candidates[height], withInclusion)
-		}
-		searches = slices.DeleteFunc(searches, (*transferSearch).isFound)
 	}
 	return nil
 }
 
 // searchBlock takes searches in the order of their ids.
-func (s *Service) searchBlock(height chain.Height, searches []*transferSearch, withInclusion bool) {
-	block, err := s.loadBlock(height)
-	if err != nil {
-		for _, search := range searches {
-			search.err = cmp.Or(search.err, err)
-		}
+func (s *Service) searchBlock(height chain.Height, searches []*transferSearch) {
+	if s.searchOutcomeRecord(height, searches) {
 		return
 	}
-	for index := range block.ids {
-		position, _ := slices.BinarySearchFunc(searches, &block.ids[index], (*transferSearch).compareID)
-		for ; position < len(searches) && searches[position].id == block.ids[index]; position++ {
+	if block, err := s.loadBlock(height); err != nil {
+		failSearches(searches, err)
+	} else {
+		block.searchIDs(searches)
+	}
+}
+
+// searchIDs takes searches in the order of their ids.
+func (b *orderedBlock) searchIDs(searches []*transferSearch) {
+	for index := range b.ids {
+		position, _ := slices.BinarySearchFunc(searches, &b.ids[index], (*transferSearch).compareID)
+		for ; position < len(searches) && searches[position].id == b.ids[index]; position++ {
 			if search := searches[position]; !search.isFound() {
-				search.result = block.buildResult(uint32(index), withInclusion)
+				search.result = b.buildResult(uint32(index), search.withInclusion)
 			}
 		}
 	}

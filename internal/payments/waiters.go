@@ -301,6 +301,13 @@ func (w *waiterSet) queuePendingResults(pendingResults []pendingResult) {
 	}
 }
 
+// deliverOrQueueResults delivers the pending results that are final, and leaves the others to the dispatcher.
+func (w *waiterSet) deliverOrQueueResults(pendingResults []pendingResult) {
+	if len(pendingResults) > 0 {
+		w.queuePendingResults(w.deliverPendingResults(pendingResults))
+	}
+}
+
 func (w *waiterSet) notifyFinality() {
 	if w.hasPendingResults.Load() {
 		w.wakeDispatcher()

@@ -237,6 +237,13 @@ func (x *Index) WaitUntilCovered(ctx context.Context, from, through chain.Height
 	return x.coverageChanged.WaitUntil(ctx, isCovered)
 }
 
+// GetIndexedHeight returns the last block that the index has reached. A range below it may still need a rebuild.
+func (x *Index) GetIndexedHeight() chain.Height {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.table.end - 1
+}
+
 // FindHeights returns, in ascending order, the first limit heights in [from, through] whose blocks
 // may contain key. Some may be in gaps of the store. If isComplete is false, a part of
 // that range is not indexed yet or is being rebuilt, and heights may be missing.

@@ -8,37 +8,16 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/throttle"
 )
 
-const (
-	// errorBackoff is the delay before a failed step is retried.
-	errorBackoff = time.Second
-	// timeSlice is how long background work runs before it sleeps for as long.
-	timeSlice = 2 * time.Millisecond
-)
-
-// throttle limits a goroutine to half of the wall time, in short slices, because
-// it may share one core with the consensus loop.
-type throttle struct {
-	ctx        context.Context
-	sliceStart time.Time
-}
-
-func newThrottle(ctx context.Context) *throttle { return &throttle{ctx, time.Now()} }
-
-// yieldProcessor sleeps if the time slice is over. It returns the error of the context.
-func (t *throttle) yieldProcessor() error {
-	if time.Since(t.sliceStart) >= timeSlice {
-		time.Sleep(timeSlice)
-		t.sliceStart = time.Now()
-	}
-	return t.ctx.Err()
-}
+// errorBackoff is the delay before a failed step is retried.
+const errorBackoff = time.Second
 
 // runWorker calls runStep whenever hasWork is true, until ctx is done.
-func (x *Index) runWorker(ctx context.Context, hasWork func() bool, runStep func(*throttle) error) {
+func (x *Index) runWorker(ctx context.Context, hasWork func() bool, runStep func(*throttle.Throttle) error) {
 	for x.storeChanged.WaitUntil(ctx, hasWork) == nil && ctx.Err() == nil {
-		if err := runStep(newThrottle(ctx)); err != nil && ctx.Err() == nil {
+		if err := runStep(throttle.New(ctx)); err != nil && ctx.Err() == nil {
 			x.reportError(err)
 			select {
 			case <-ctx.Done():
@@ -80,9 +59,9 @@ func (x *Index) hasNewBlock() bool {
 }
 
 // newBlockIndexer returns the step that adds the next block to x.table.
-func (x *Index) newBlockIndexer() func(*throttle) error {
+func (x *Index) newBlockIndexer() func(*throttle.Throttle) error {
 	blocks := x.newBlockHasher()
-	return func(limiter *throttle) error {
+	return func(limiter *throttle.Throttle) error {
 		isStored, err := blocks.hashBlock(x.table.end)
 		if err != nil {
 			return err
@@ -105,7 +84,7 @@ func (x *Index) newBlockIndexer() func(*throttle) error {
 
 // flushTable replaces the content of x.table by a segment and restarts the table
 // at next. If the write fails, the range becomes a gap, so memory stays bounded.
-func (x *Index) flushTable(limiter *throttle, next chain.Height) error {
+func (x *Index) flushTable(limiter *throttle.Throttle, next chain.Height) error {
 	written, err := x.writeTable(limiter, x.table)
 	x.mutex.Lock()
 	if written != nil {
@@ -119,17 +98,17 @@ func (x *Index) flushTable(limiter *throttle, next chain.Height) error {
 }
 
 // writeTable returns nil and no error for a table without blocks.
-func (x *Index) writeTable(limiter *throttle, source *table) (*segment, error) {
+func (x *Index) writeTable(limiter *throttle.Throttle, source *table) (*segment, error) {
 	if source.first == source.end {
 		return nil, nil
 	}
 	return x.createSegment(limiter, segmentHeader{heightRange: source.heightRange, entryCount: int64(len(source.entries))}, source.iterateSorted())
 }
 
-func (x *Index) createSegment(limiter *throttle, header segmentHeader, entries iter.Seq2[uint64, error]) (*segment, error) {
+func (x *Index) createSegment(limiter *throttle.Throttle, header segmentHeader, entries iter.Seq2[uint64, error]) (*segment, error) {
 	header.key, header.isBound = x.key, true
 	x.diskBytes.Add(header.getFileSize())
-	written, err := writeSegment(x.config.FS, x.config.Directory, x.checksumSeed, header, entries, limiter.yieldProcessor)
+	written, err := writeSegment(x.config.FS, x.config.Directory, x.checksumSeed, header, entries, limiter.YieldProcessor)
 	if err != nil {
 		x.diskBytes.Add(-header.getFileSize())
 	}
@@ -144,20 +123,20 @@ func (x *Index) isPruned(heights heightRange, stored chain.HeightRanges) bool {
 }
 
 // planMaintenance returns the most urgent maintenance step, or nil.
-func (x *Index) planMaintenance() func(*throttle) error {
+func (x *Index) planMaintenance() func(*throttle.Throttle) error {
 	stored := x.config.ListRanges()
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, checked := range x.segments {
 		if checked.isDamaged.Load() || x.isPruned(checked.heightRange, stored) {
-			return func(*throttle) error { return x.replaceSegments([]*segment{checked}, nil) }
+			return func(*throttle.Throttle) error { return x.replaceSegments([]*segment{checked}, nil) }
 		}
 	}
 	// Merges precede the gaps, or a long rebuild would leave every look-up to search thousands of files.
 	for start := 0; start+mergeWidth <= len(x.segments); start++ {
 		if header, found := x.planMerge(x.segments[start : start+mergeWidth]); found {
 			inputs := slices.Clone(x.segments[start : start+mergeWidth])
-			return func(limiter *throttle) error {
+			return func(limiter *throttle.Throttle) error {
 				merged, err := x.createSegment(limiter, header, iterateMerged(inputs))
 				if err != nil {
 					return err
@@ -167,14 +146,14 @@ func (x *Index) planMaintenance() func(*throttle) error {
 		}
 	}
 	if gap, found := x.findGap(stored); found {
-		return func(limiter *throttle) error { return x.fillGap(limiter, gap) }
+		return func(limiter *throttle.Throttle) error { return x.fillGap(limiter, gap) }
 	}
 	return nil
 }
 
 func (x *Index) needsMaintenance() bool { return x.planMaintenance() != nil }
 
-func (x *Index) maintainSegments(limiter *throttle) error {
+func (x *Index) maintainSegments(limiter *throttle.Throttle) error {
 	if runStep := x.planMaintenance(); runStep != nil {
 		return runStep(limiter)
 	}
@@ -196,14 +175,14 @@ func (x *Index) planMerge(inputs []*segment) (segmentHeader, bool) {
 }
 
 // fillGap indexes the lowest blocks of gap, up to one table.
-func (x *Index) fillGap(limiter *throttle, gap heightRange) error {
+func (x *Index) fillGap(limiter *throttle.Throttle, gap heightRange) error {
 	filled, blocks := newTable(gap.first, 0), x.newBlockHasher()
 	for filled.end < gap.end && !x.isFull(filled) {
 		if isStored, err := blocks.hashBlock(filled.end); !isStored {
 			return err
 		}
 		filled.addBlock(blocks.hashes)
-		if err := limiter.yieldProcessor(); err != nil {
+		if err := limiter.YieldProcessor(); err != nil {
 			return err
 		}
 	}

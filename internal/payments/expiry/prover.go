@@ -1,18 +1,18 @@
 // Package expiry finds the seals that prove that transfers have expired.
 //
-// The ledger holds the latest seals in memory. Any other is rebuilt from the stored blocks of its
-// window and checked against its commit, so a node stores nothing for it.
+// A node stores the seal of each block that it executes, so a proof reads one part of one seal, whatever
+// the window and the rate. A seal that is not stored is rebuilt from the blocks of its window, together
+// with its neighbors, and then stored: one that precedes this format, or whose block was fetched or whose file was lost.
 package expiry
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/chunkstore"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -21,23 +21,47 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 )
 
-// rebuiltSealCount is the number of rebuilt seals that stay in memory. One takes at most 1.3 MB.
-const rebuiltSealCount = 4
+// maxCachedCommits limits Prover.boundaryCommits.
+const maxCachedCommits = 256
+
+// ErrNeedsRebuild reports a seal that is not stored, and that ProveKeys can rebuild.
+var ErrNeedsRebuild = errors.New("the seal is not stored")
 
 // Prover is safe for concurrent use.
 type Prover struct {
 	network *chain.Network
 	ledger  *ledger.Ledger
 	store   *blockstore.Store
+	seals   *chunkstore.Store
+
+	// rebuildSlot has an element during a rebuild, and after Close.
+	rebuildSlot chan struct{}
+	// lifetime ends at Close.
+	lifetime  context.Context
+	cancel    context.CancelFunc
+	closeOnce sync.Once
+	// maxRebuiltKeys limits the memory of a rebuild.
+	maxRebuiltKeys int
 
 	mutex sync.Mutex
-	// rebuilt is ordered from oldest to newest.
-	rebuilt []*replay.BlockSeal
+	// boundaryCommits caches the commits at the ends of the stored ranges.
+	boundaryCommits map[chain.Height]chain.Commit
 }
 
-// NewProver returns a prover for the blocks that state has executed and store holds.
-func NewProver(network *chain.Network, state *ledger.Ledger, store *blockstore.Store) *Prover {
-	return &Prover{network: network, ledger: state, store: store}
+// NewProver returns a prover for the blocks that state has executed and store holds. seals has the results of BuildRecord.
+func NewProver(network *chain.Network, state *ledger.Ledger, store *blockstore.Store, seals *chunkstore.Store) *Prover {
+	prover := &Prover{
+		network: network, ledger: state, store: store, seals: seals,
+		rebuildSlot: make(chan struct{}, 1), maxRebuiltKeys: defaultMaxRebuiltKeys, boundaryCommits: map[chain.Height]chain.Commit{},
+	}
+	prover.lifetime, prover.cancel = context.WithCancel(context.Background())
+	return prover
+}
+
+// Close returns once no rebuild runs or can start.
+func (p *Prover) Close() {
+	p.cancel()
+	p.closeOnce.Do(func() { p.rebuildSlot <- struct{}{} })
 }
 
 // IsSealed reports whether a stored block has sealed key.
@@ -49,123 +73,127 @@ func isSealedBy(key transfer.Key, commit *chain.Commit) bool {
 	return transfer.CompareKeys(key, transfer.GetSealEnd(commit)) < 0
 }
 
-// ProveKeys returns one proof for each key, for which IsSealed must be true. The error is an
-// *api.PrunedError if a necessary block is not stored.
+// PrecedesStoredBlocks reports whether key had expired at the first stored block, so that no stored block orders it.
+func (p *Prover) PrecedesStoredBlocks(key transfer.Key) bool {
+	ranges := p.store.ListRanges()
+	if len(ranges) == 0 {
+		return false
+	}
+	first, err := p.readBoundaryCommit(ranges[0].First)
+	return err == nil && first.IsExtended && (&transfer.Transfer{ExpiresAt: key.ExpiresAt}).IsExpired(first.Time)
+}
+
+// ProveKeys returns one proof for each key, for which IsSealed must be true. It waits for the rebuild of a
+// seal between two steps of the task of ctx. The error is an *api.PrunedError if a necessary block is not stored.
 func (p *Prover) ProveKeys(ctx context.Context, keys []transfer.Key) ([]api.ExpiryProof, error) {
 	proofs := make([]api.ExpiryProof, len(keys))
-	for first, key := range keys {
-		if proofs[first].Height != 0 {
-			continue
-		}
-		seal, err := p.findSeal(ctx, key)
-		if err != nil {
-			return nil, err
-		}
-		for index := first; index < len(keys); index++ {
-			if seal.Contains(keys[index]) {
-				proofs[index].Height = seal.Height
-				proofs[index].Absence, _ = seal.ProveAbsence(keys[index])
+	for first := range keys {
+		for proofs[first].Height == 0 {
+			err := cmp.Or(ctx.Err(), quota.GetTask(ctx).BeginStep())
+			if err == nil {
+				err = p.proveWithStoredSeal(keys[first:], proofs[first:])
+			}
+			if errors.Is(err, ErrNeedsRebuild) {
+				result, stepErr := quota.RunBetweenSteps(ctx, func() rebuildResult { return p.waitForRebuild(ctx, keys[first]) })
+				if err = cmp.Or(result.err, stepErr); result.seal != nil {
+					proveWithSeal(result.seal, keys[first:], proofs[first:])
+				}
+			}
+			if err != nil {
+				return nil, err
 			}
 		}
 	}
 	return proofs, nil
 }
 
-func (p *Prover) findSeal(ctx context.Context, key transfer.Key) (*replay.BlockSeal, error) {
-	if seal := p.ledger.FindRecentSeal(key); seal != nil {
-		return seal, nil
+// ProveStoredKey is ProveKeys for one key, but returns ErrNeedsRebuild instead of waiting.
+func (p *Prover) ProveStoredKey(key transfer.Key) (api.ExpiryProof, error) {
+	var proofs [1]api.ExpiryProof
+	if err := p.proveWithStoredSeal([]transfer.Key{key}, proofs[:]); err != nil {
+		return api.ExpiryProof{}, err
 	}
-	if seal := p.findRebuiltSeal(key); seal != nil {
-		return seal, nil
-	}
-	height, err := p.findSealHeight(key)
-	if err != nil {
-		return nil, err
-	}
-	seal, err := p.rebuildSeal(ctx, height)
-	if err != nil {
-		return nil, err
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.rebuilt = append(slices.Delete(p.rebuilt, 0, max(0, len(p.rebuilt)+1-rebuiltSealCount)), seal)
-	return seal, nil
+	return proofs[0], nil
 }
 
-func (p *Prover) findRebuiltSeal(key transfer.Key) *replay.BlockSeal {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if index := slices.IndexFunc(p.rebuilt, func(seal *replay.BlockSeal) bool { return seal.Contains(key) }); index >= 0 {
-		return p.rebuilt[index]
+// proveWithSeal sets the proof of each key that seal covers.
+func proveWithSeal(seal *replay.BlockSeal, keys []transfer.Key, proofs []api.ExpiryProof) {
+	for index, key := range keys {
+		if seal.Contains(key) {
+			proofs[index].Height = seal.Height
+			proofs[index].Absence, _ = seal.ProveAbsence(key)
+		}
 	}
-	return nil
 }
 
-// findSealHeight returns the lowest stored height whose commit has sealed key.
-func (p *Prover) findSealHeight(key transfer.Key) (chain.Height, error) {
+// proveWithStoredSeal is proveWithSeal for the seal of keys[0], from memory or from its file.
+func (p *Prover) proveWithStoredSeal(keys []transfer.Key, proofs []api.ExpiryProof) error {
+	if seal := p.ledger.FindRecentSeal(keys[0]); seal != nil {
+		proveWithSeal(seal, keys, proofs)
+		return nil
+	}
+	isFound, err := p.seals.ReadByKey(keys[0], func(record *chunkstore.Reader) error {
+		if !p.store.HasBlock(record.Height) {
+			return p.translateError(blockstore.ErrPruned, record.Height)
+		}
+		for index, key := range keys {
+			if record.Keys.Contains(key) {
+				part, err := readPart(record, key)
+				if err != nil {
+					return err
+				}
+				proofs[index].Height = record.Height
+				proofs[index].Absence, _ = part.ProveAbsence(p.network.ChainID, key)
+			}
+		}
+		return nil
+	})
+	if isFound || err != nil {
+		return err
+	}
+	_, _, err = p.findWindowRange(keys[0])
+	return cmp.Or(err, ErrNeedsRebuild)
+}
+
+// findWindowRange returns the stored range that has the seal and the window of key, and its first commit. It usually reads no block.
+func (p *Prover) findWindowRange(key transfer.Key) (chain.HeightRange, *chain.Commit, error) {
 	for _, stored := range p.store.ListRanges() {
-		low, high := stored.First, stored.Last+1
-		for low < high {
-			middle := low + (high-low)/2
-			commit, err := p.store.ReadCommit(middle)
-			if err != nil {
-				return 0, p.translateError(err, middle)
-			}
-			if isSealedBy(key, &commit) {
-				high = middle
-			} else {
-				low = middle + 1
-			}
+		last, err := p.readBoundaryCommit(stored.Last)
+		if err != nil {
+			return stored, nil, err
+		} else if !isSealedBy(key, &last) {
+			continue
 		}
-		if low <= stored.Last {
-			return low, nil
+		first, err := p.readBoundaryCommit(stored.First)
+		if err == nil && stored.First != 1 && !p.network.PrecedesWindow(&first, key.ExpiresAt) {
+			err = &api.PrunedError{EarliestHeight: stored.First}
 		}
+		return stored, &first, err
 	}
-	return 0, &api.PrunedError{EarliestHeight: p.store.GetLastCommit().Height + 1}
+	return chain.HeightRange{}, nil, &api.PrunedError{EarliestHeight: p.store.GetLastCommit().Height + 1}
 }
 
-// rebuildSeal returns the seal of the commit at height.
-func (p *Prover) rebuildSeal(ctx context.Context, height chain.Height) (*replay.BlockSeal, error) {
+func (p *Prover) readBoundaryCommit(height chain.Height) (chain.Commit, error) {
+	if last := p.store.GetLastCommit(); last.Height == height {
+		return last, nil
+	}
+	p.mutex.Lock()
+	commit, isCached := p.boundaryCommits[height]
+	p.mutex.Unlock()
+	if isCached {
+		return commit, nil
+	}
 	commit, err := p.store.ReadCommit(height)
 	if err != nil {
-		return nil, p.translateError(err, height)
+		return commit, p.translateError(err, height)
 	}
-	parent, err := p.store.ReadCommit(height - 1)
-	if err != nil {
-		return nil, p.translateError(err, height-1)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.boundaryCommits) == maxCachedCommits {
+		clear(p.boundaryCommits)
 	}
-	content := transfer.Segment{KeyRange: transfer.KeyRange{Start: transfer.GetSealEnd(&parent), End: transfer.GetSealEnd(&commit)}}
-	if content.Keys, err = p.listOrderedKeys(ctx, content.KeyRange, parent.Height); err != nil {
-		return nil, err
-	}
-	slices.SortFunc(content.Keys, transfer.CompareKeys)
-	seal := transfer.BuildSeal(p.network.ChainID, content)
-	if seal.GetRoot() != commit.SealRoot {
-		return nil, fmt.Errorf("the stored blocks give the seal at height %d the root %s, expected %s", height, seal.GetRoot(), commit.SealRoot)
-	}
-	return &replay.BlockSeal{Seal: seal, Height: height}, nil
-}
-
-// listOrderedKeys returns the keys of keyRange that the blocks up to lastHeight have ordered.
-func (p *Prover) listOrderedKeys(ctx context.Context, keyRange transfer.KeyRange, lastHeight chain.Height) (keys []transfer.Key, _ error) {
-	earliest := transfer.Transfer{ExpiresAt: keyRange.Start.ExpiresAt}
-	for height := lastHeight; height > 0; height-- {
-		// Each block is one step of the caller's CPU budget.
-		if contextErr, err := quota.RunBetweenSteps(ctx, ctx.Err); contextErr != nil || err != nil {
-			return nil, cmp.Or(contextErr, err)
-		}
-		record, err := p.store.ReadRecord(height)
-		if err != nil {
-			return nil, p.translateError(err, height)
-		}
-		if !record.Commit.IsExtended || earliest.IsEarly(record.Commit.Time, p.network.Parameters.GetExpiryWindowSeconds()) {
-			break
-		}
-		if keys, err = p.ledger.AppendOrderedKeys(keys, keyRange, record.Payload, record.Outcomes); err != nil {
-			return nil, fmt.Errorf("decode the stored block at height %d: %w", height, err)
-		}
-	}
-	return keys, nil
+	p.boundaryCommits[height] = commit
+	return commit, nil
 }
 
 // translateError returns an *api.PrunedError if err reports that the block at height is not stored.

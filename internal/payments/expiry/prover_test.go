@@ -3,44 +3,60 @@ package expiry
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/chunkstore"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
 	"github.com/bulrush-network/bulrush/internal/testing/memfs"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 const (
-	startSecond  = 1_800_000_000
-	accountCount = 1000
+	startSecond   = 1_800_000_000
+	accountCount  = 1000
+	sealDirectory = "/seals"
 )
 
 // testChain is a ledger and a block store, with the transfers that were signed for them.
 type testChain struct {
 	testing.TB
 	*Prover
-	serial    int
-	transfers []transfer.Transfer
-	isOrdered map[transfer.Key]bool
+	blockFS, sealFS *memfs.CountingFS
+	serial          int
+	transfers       []transfer.Transfer
+	isOrdered       map[transfer.Key]bool
 }
 
 func newTestChain(tb testing.TB, windowSeconds uint32) *testChain {
 	network := pooltest.NewNetwork(tb, 1)
 	network.Parameters.ExpiryWindowSeconds = windowSeconds
 	state := pooltest.OpenLedger(tb, network, new(pooltest.Verifier), accountCount)
-	return &testChain{TB: tb, Prover: NewProver(network, state, openStore(tb, network, state)), isOrdered: map[transfer.Key]bool{}}
+	blockFS, sealFS := memfs.NewCountingFS(memfs.New(1)), memfs.NewCountingFS(memfs.New(2))
+	prover := openProver(tb, network, state, openStore(tb, network, state, blockFS), sealFS)
+	return &testChain{TB: tb, Prover: prover, blockFS: blockFS, sealFS: sealFS, isOrdered: map[transfer.Key]bool{}}
 }
 
-func openStore(tb testing.TB, network *chain.Network, state *ledger.Ledger) *blockstore.Store {
-	store, err := executor.OpenStore(state, blockstore.Config{FS: memfs.New(1), Directory: "/blocks", Network: network, Archive: true})
+func openProver(tb testing.TB, network *chain.Network, state *ledger.Ledger, store *blockstore.Store, sealFS storage.FS) *Prover {
+	seals := chunkstore.Open(chunkstore.Config{
+		FS: sealFS, Directory: sealDirectory, ChainID: network.ChainID, MaxFileBytes: 16 << 20, ReadCommit: store.ReadCommit, Logger: slog.New(slog.DiscardHandler),
+	})
+	prover := NewProver(network, state, store, seals)
+	tb.Cleanup(func() { prover.Close(); seals.Close() })
+	return prover
+}
+
+func openStore(tb testing.TB, network *chain.Network, state *ledger.Ledger, fileSystem storage.FS) *blockstore.Store {
+	store, err := executor.OpenStore(state, blockstore.Config{FS: fileSystem, Directory: "/blocks", Network: network, Archive: true})
 	testutil.RequireNoError(tb, err)
 	tb.Cleanup(func() { testutil.RequireNoError(tb, store.Close()) })
 	return store
@@ -70,6 +86,9 @@ func (c *testChain) appendBlock(rules chain.RulesVersion, time chain.Timestamp, 
 	testutil.RequireNoError(c, err)
 	record, err := c.store.ReadRecord(block.Height)
 	testutil.RequireNoError(c, err)
+	if seal := c.ledger.FindRecentSeal(transfer.GetSealEnd(&parent)); seal != nil {
+		c.seals.AppendRecord(BuildRecord(seal.Seal, &record.Commit))
+	}
 	for index, entry := range payload.GetEntries() {
 		if record.Outcomes[index] != ledger.Dropped {
 			c.isOrdered[entry.GetKey(entry.ID)] = true
@@ -77,9 +96,14 @@ func (c *testChain) appendBlock(rules chain.RulesVersion, time chain.Timestamp, 
 	}
 }
 
-// forgetSeals returns a prover like that of a restarted node, whose ledger has no seal in memory.
+// restartProver returns a prover like that of a restarted node, whose ledger has no seal in memory.
+func (c *testChain) restartProver(store *blockstore.Store, sealFS storage.FS) *Prover {
+	return openProver(c, c.network, pooltest.OpenLedger(c, c.network, new(pooltest.Verifier), accountCount), store, sealFS)
+}
+
+// forgetSeals is restartProver for a home without stored seals.
 func (c *testChain) forgetSeals(store *blockstore.Store) *Prover {
-	return NewProver(c.network, pooltest.OpenLedger(c, c.network, new(pooltest.Verifier), accountCount), store)
+	return c.restartProver(store, memfs.New(3))
 }
 
 // checkProofs verifies that exactly those of transfers that were never ordered get a proof.
@@ -123,12 +147,9 @@ func TestProofsFromMemoryAndFromBlocksAreValid(t *testing.T) {
 		t.Fatal("a transfer is sealed before its expiry")
 	}
 	c.appendBlock(chain.RulesVersion2, (startSecond+86400)*1000)
-	for _, prover := range []*Prover{c.Prover, c.forgetSeals(c.store)} {
+	for _, prover := range []*Prover{c.Prover, c.restartProver(c.store, c.sealFS), c.forgetSeals(c.store)} {
 		if heights := c.checkProofs(prover, c.transfers); len(heights) != 13 || len(c.isOrdered) == 0 {
 			t.Fatalf("%d seals cover %d ordered transfers, expected 13 seals and some transfers", len(heights), len(c.isOrdered))
-		}
-		if isRebuilt := len(prover.rebuilt) != 0; isRebuilt == (prover == c.Prover) || len(prover.rebuilt) > rebuiltSealCount {
-			t.Fatalf("%d rebuilt seals are in memory", len(prover.rebuilt))
 		}
 	}
 }
@@ -150,14 +171,7 @@ func TestMissingBlockOfTheWindowGivesPrunedError(t *testing.T) {
 	const firstStoredHeight = 10
 	c := newTestChain(t, 3)
 	c.appendSteadyBlocks(12)
-	restored := openStore(t, c.network, pooltest.OpenLedger(t, c.network, new(pooltest.Verifier), accountCount))
-	snapshotCommit, err := c.store.ReadCommit(firstStoredHeight - 1)
-	testutil.RequireNoError(t, errors.Join(err, restored.ContinueFrom(snapshotCommit)))
-	for height := chain.Height(firstStoredHeight); height <= c.store.GetLastCommit().Height; height++ {
-		record, err := c.store.ReadRecord(height)
-		testutil.RequireNoError(t, errors.Join(err, restored.Append(record)))
-	}
-	prover := c.forgetSeals(restored)
+	prover := c.forgetSeals(c.copyBlocks(firstStoredHeight))
 	// The first stored block is the last of second 4, and so precedes the window that ends at second 8.
 	for second := uint64(startSecond); second < startSecond+8; second++ {
 		_, err := prover.ProveKeys(t.Context(), []transfer.Key{{ExpiresAt: second}})
@@ -175,23 +189,5 @@ func TestRebuildEndsWithItsContext(t *testing.T) {
 	cancel()
 	if _, err := c.forgetSeals(c.store).ProveKeys(ctx, []transfer.Key{{ExpiresAt: startSecond + 2}}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error is %v, expected context.Canceled", err)
-	}
-}
-
-// BenchmarkRebuildSeal rebuilds one seal of a chain with 22,000 transfers a second and the default window.
-func BenchmarkRebuildSeal(b *testing.B) {
-	const blockSize, blocksPerSecond = 1100, 20
-	c := newTestChain(b, 60)
-	for index := range uint64(62 * blocksPerSecond) {
-		time := chain.Timestamp(startSecond*1000 + index*1000/blocksPerSecond)
-		c.appendBlock(chain.RulesVersion2, time, c.signTransfers(blockSize, time.ToSeconds()+30)...)
-		c.transfers = c.transfers[:0]
-	}
-	clear(c.isOrdered)
-	height, err := c.findSealHeight(transfer.Key{ExpiresAt: startSecond + 61})
-	testutil.RequireNoError(b, err)
-	for b.Loop() {
-		_, err := c.rebuildSeal(b.Context(), height)
-		testutil.RequireNoError(b, err)
 	}
 }

@@ -225,7 +225,8 @@ func (a *admission) decideExpired(index int) Verdict {
 	switch {
 	case !a.isVerified:
 		return verdictUndecided
-	case a.statuses[index] == replay.Forgotten:
+	case a.statuses[index] == replay.Forgotten && (a.accounts[index].SenderIndex != ledger.NoAccount || a.ledgerReason != ""):
+		// Accounts are never deleted, so no block has ordered a transfer of a sender without one.
 		return VerdictForgotten
 	default:
 		return VerdictExpired

@@ -120,11 +120,7 @@ func (a *Absence) Append(buffer []byte) []byte {
 		buffer = a.Keys[index].Append(buffer)
 	}
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, a.Index), a.Count)
-	buffer = codec.AppendCount(buffer, len(a.Path))
-	for _, sibling := range a.Path {
-		buffer = append(buffer, sibling[:]...)
-	}
-	return buffer
+	return AppendPath(buffer, a.Path)
 }
 
 // DecodeAbsence parses the canonical encoding. The caller must Verify the result.
@@ -136,10 +132,7 @@ func DecodeAbsence(encoded []byte) (*Absence, error) {
 		absence.Keys[index] = ReadKey(reader)
 	}
 	absence.Index, absence.Count = reader.ReadUint32(), reader.ReadUint32()
-	absence.Path = make([]chain.Hash, reader.ReadCount(MaxPathLength, sha256.Size))
-	for index := range absence.Path {
-		absence.Path[index] = chain.ReadHash(reader)
-	}
+	absence.Path = ReadPath(reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("absence proof: %w", err)
 	}

@@ -38,19 +38,21 @@ func (s *Store) ListMissingHeights() chain.HeightRanges {
 	return s.ListGaps().Clip(archived.First, archived.Last)
 }
 
-// ListArchiveGaps returns the heights to fetch. It is ListMissingHeights, but the last gap reaches into the ArchiveMargin.
+// ListArchiveGaps returns the heights to fetch. It is ListMissingHeights, but the last gap reaches into
+// the ArchiveMargin, and the missing part of the expiry window below the range is included.
 func (s *Store) ListArchiveGaps() chain.HeightRanges {
 	archived := s.GetArchiveRange()
-	return slices.DeleteFunc(s.ListGaps().Clip(archived.First, archived.Last+ArchiveMargin), func(gap chain.HeightRange) bool { return gap.First > archived.Last })
+	return slices.DeleteFunc(s.ListGaps().Clip(s.getWindowMargin().fetchedHeight, archived.Last+ArchiveMargin), func(gap chain.HeightRange) bool { return gap.First > archived.Last })
 }
 
-// pruneOutsideArchive deletes the files up to limit that have no block of the archive's range or of its margin.
+// pruneOutsideArchive deletes the files up to limit that have no block of the archive's range or of its margins.
 func (s *Store) pruneOutsideArchive(limit chain.Height) error {
 	archived := s.GetArchiveRange()
 	if archived.First == 1 && archived.Last == openEnd {
 		return nil
 	}
+	keptHeight := s.getWindowMargin().keptHeight
 	return s.removeSegments(slices.DeleteFunc(slices.Concat(s.coveredSegments, s.unprovenFiles, s.segments), func(file *segment) bool {
-		return !file.isSealed || file.last > limit || file.last >= archived.First && file.first <= archived.Last+ArchiveMargin
+		return !file.isSealed || file.last > limit || file.last >= keptHeight && file.first <= archived.Last+ArchiveMargin
 	})...)
 }

@@ -67,6 +67,7 @@ func (s *Store) Prepend(records []*Record, certificates ...*chain.Certificate) e
 	} else if err != nil {
 		return err
 	}
+	defer s.updateWindowMargin()
 	return s.writeGapSegment(records, certificates)
 }
 

@@ -56,6 +56,7 @@ func (s *Store) FinishRecovery() error {
 		return err
 	}
 	s.observer = s.config.Observer
+	s.updateWindowMargin()
 	s.logGaps()
 	return nil
 }

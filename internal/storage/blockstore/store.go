@@ -93,6 +93,7 @@ type Store struct {
 	observer      Observer
 	repairCount   atomic.Int64
 	appendedBytes atomic.Int64
+	windowMargin  atomic.Pointer[windowMargin]
 
 	// fileMutex guards activeFile against its replacement during a Sync.
 	fileMutex  sync.Mutex
@@ -165,6 +166,9 @@ func (s *Store) GetNetwork() *chain.Network { return s.config.Network.GetLatest(
 
 // Append stores the record that follows the last commit. It is durable after Sync. An error is fatal.
 func (s *Store) Append(record *Record) error {
+	if record.Commit.Height%pruneInterval == 0 {
+		s.updateWindowMargin()
+	}
 	if err := s.appendRecord(record); err != nil {
 		return err
 	}
