@@ -20,7 +20,7 @@ func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.
 	}
 	state, err := s.config.Ledger.GetAccount(address)
 	if err != nil {
-		return api.Account{}, &api.UnavailableError{Reason: api.ReasonHalted}
+		return api.Account{}, s.translateLedgerError(err)
 	}
 	if err := s.waitForOwnThreshold(ctx, state.Height); err != nil {
 		return api.Account{}, err
@@ -91,13 +91,14 @@ func (s *Service) proveNearestStates(states []ledger.ProvableState, address chai
 	return api.AccountProof(earlier), api.AccountProof(later), err
 }
 
-// translateLedgerError turns the error of an account proof into an *api.UnavailableError. It returns nil for nil.
+// translateLedgerError returns an *api.UnavailableError if err follows from the node's state, and otherwise err.
 func (s *Service) translateLedgerError(err error) error {
 	switch {
-	case err == nil:
-		return nil
-	case !errors.Is(err, ledger.ErrProofUnavailable):
+	case errors.Is(err, ledger.ErrClosed), errors.Is(err, ledger.ErrCorrupt):
+		// A damaged ledger executes no further block.
 		return &api.UnavailableError{Reason: api.ReasonHalted}
+	case !errors.Is(err, ledger.ErrProofUnavailable):
+		return err
 	case !s.store.GetLastCommit().IsExtended:
 		return &api.UnavailableError{Reason: api.ReasonUpgrading}
 	}

@@ -372,6 +372,8 @@ func (e *removalEvent) buildResult(owner *submission, removal mempool.Removal) p
 		return newExpiredResult(owner, e.height)
 	case mempool.CauseUnfunded:
 		return pendingResult{result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonInsufficientFunds, RetryAfter: retryDelay}}
+	case mempool.CauseFeeRaised:
+		return pendingResult{result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonFeeTooLow}}
 	default:
 		// A resend finds out whether the transfer has expired.
 		return pendingResult{result: api.Result{Status: api.StatusUnknown, Reason: api.ReasonPruned}}

@@ -30,7 +30,7 @@ func (p *Pool) followEpoch(removals []Removal) []Removal {
 			return false
 		}
 		p.deleteEntry(queued)
-		removals = append(removals, Removal{ID: queued.id, Cause: CauseUnfunded})
+		removals = append(removals, Removal{ID: queued.id, Cause: CauseFeeRaised})
 		return true
 	})
 	return removals

@@ -22,6 +22,8 @@ const (
 	CauseUnfunded
 	// CauseRestored means that it was ordered or expired in the blocks that a snapshot has replaced.
 	CauseRestored
+	// CauseFeeRaised means that the fee of a new epoch exceeds its MaxFee.
+	CauseFeeRaised
 )
 
 // Removal reports a transfer that left the pool.
