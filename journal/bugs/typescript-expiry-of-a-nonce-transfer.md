@@ -19,4 +19,6 @@
 | Limits on commits, entries, paths, validators and account proofs | Time and memory |
 | A history has exactly the counted entries, and the certified time never falls | None without retired keys or within the clock's tolerance |
 
-**Test.** `testdata/rules.json` has files with valid signatures that each break one rule. `TestRuleVectorsAreAcceptedAndRefused` and "the same proof files are accepted and refused" check them. TypeScript had 9 of 13 verdicts wrong. The last three rows have no vector.
+**Test.** `testdata/rules.json` has files with valid signatures that each break one rule. `TestRuleVectorsAreAcceptedAndRefused` and "the same proof files are accepted and refused" check them. TypeScript had 9 of the first 13 verdicts wrong. The last three rows have no vector.
+
+The first version of the check of a step refused a vacant index, whose key the format did not state. The devnet test of the package showed that, and a vector now does.

@@ -53,7 +53,7 @@ test("one honest node disproves the balance of retired keys", async () => {
 test("two certified branches end all verification", async () => {
   const honest = { ...serveTransitions(current), ...serveCommits(buildCommit(current, 100, Date.now())) };
   const reader = createReader(honest, serveTransitions(await retired.replaceKey(signers[2])));
-  for (let attempt = 0; attempt < 2; attempt++) await assert.rejects(reader.proveCommit(100, 33, reader.nodeSet.nodes[0]!), /certified two successors/);
+  for (let attempt = 0; attempt < 2; attempt++) await assert.rejects(reader.proveCommit(100, 33, reader.nodeSet.nodes[0]), /certified two successors/);
 });
 
 test("an expired client follows every page of transitions", async () => {

@@ -129,6 +129,8 @@ func (b *vectorBuilder) addReceipts() {
 	}
 	newKeys := []chain.PublicKey{deriveVectorKey(1), deriveVectorKey(2), deriveVectorKey(3), deriveVectorKey(4)}
 	addStep("transition", true, newKeys, 1, 1, 1, 1)
+	addStep("transition to a vacant index", true, append(newKeys[:3:3], chain.VacantKey), 1, 1, 1, 0)
+	addStep("transition to the key zero", false, append(newKeys[:3:3], chain.PublicKey{}), 1, 1, 1, 1)
 	addStep("transition to fewer indexes", false, newKeys, 1, 1, 1)
 	addStep("transition to a repeated key", false, slices.Repeat(newKeys[:2], 2), 1, 1, 1, 1)
 	addStep("transition to a key of weight 0", false, newKeys, 1, 1, 1, 0)

@@ -9,6 +9,8 @@ import { readSummitProof } from "./summit.js";
 const MAX_PARAMETER_COUNT = 64;
 const MAX_TOTAL_WEIGHT = 2n ** 48n;
 const MAX_FILE_COMMIT_COUNT = 400_000;
+/** The key of an index that a validator has left. */
+const VACANT_KEY = new Uint8Array(HASH_BYTES).with(0, 2);
 
 /** Reports a commit that cannot be checked before the network has further transitions. */
 export class UnknownEpochError extends VerificationError {
@@ -33,7 +35,7 @@ export interface ProvedCommit extends Commit {
 
 function verifyValidatorSet(validators: Validator[], previous: Epoch): void {
   requireCondition(validators.length >= previous.validators.length, `the set has ${validators.length} indexes, expected at least ${previous.validators.length}`);
-  const members = validators.filter(({ key, weight }) => weight > 0 || !isZero(key));
+  const members = validators.filter(({ key, weight }) => weight > 0 || !equalBytes(key, VACANT_KEY));
   requireCondition(new Set(members.map(({ key }) => key.join())).size === members.length, "two validators have the same key");
   const hasValidWeights = members.length > 0 && members.every(({ weight }) => weight > 0) && sumWeight(members) <= MAX_TOTAL_WEIGHT;
   requireCondition(hasValidWeights, `the set has no validator, one of weight 0, or a total weight above ${MAX_TOTAL_WEIGHT}`);
@@ -42,9 +44,11 @@ function verifyValidatorSet(validators: Validator[], previous: Epoch): void {
 function readStep(reader: Reader, previous: Epoch) {
   const start = { firstEra: reader.readUnsigned(8), firstHeight: reader.readUnsigned(8), startTimeMs: reader.readUnsigned(8), isHalted: reader.readBool() };
   const [fee = previous.fee, minimumBalance = Infinity] = reader.readList(MAX_PARAMETER_COUNT, () => reader.readVarint(Infinity));
-  const validators = reader.readList(MAX_VALIDATOR_COUNT, (index) => ({
-    key: reader.readBool() ? reader.readHash() : previous.validators[index]?.key ?? new Uint8Array(HASH_BYTES), weight: reader.readVarint(),
-  }));
+  const validators = reader.readList(MAX_VALIDATOR_COUNT, (index) => {
+    const key = reader.readBool() ? reader.readHash() : previous.validators[index]?.key ?? VACANT_KEY;
+    requireCondition(!isZero(key), `the key of validator ${index} is zero`);
+    return { key, weight: reader.readVarint() };
+  });
   verifyValidatorSet(validators, previous);
   reader.readPrefixed(); // The changes, whose result the other fields state.
   return { ...start, fee, lowestMinimumBalance: Math.min(minimumBalance, previous.lowestMinimumBalance), validators };

@@ -1,6 +1,6 @@
 // Summit proofs, which a block has one round before its certificate.
 import { SIGNATURE_BYTES } from "../ed25519.js";
-import { computeHash, Domain, equalBytes, HASH_BYTES, Reader, requireCondition } from "../encoding.js";
+import { bytesToHex, computeHash, Domain, equalBytes, HASH_BYTES, Reader, requireCondition } from "../encoding.js";
 import type { Validator } from "../network.js";
 import {
   type Commit, computeEraId, computeQuorumThreshold, type Header, MAX_VALIDATOR_COUNT, Phase, readCommit, readHeader, readHeaders, type SignedCommit,
@@ -47,7 +47,7 @@ function findClaim(attestation: Uint8Array, commit: Commit, validatorCount: numb
   for (const reader = new Reader("attestation", attestation); !reader.isAtEnd();) {
     const claim = {
       blockId: reader.readHash(), commitHash: reader.readHash(), levelCount: reader.readUnsigned(1),
-      quorum: BigInt(reader.readUnsigned(8)), members: reader.readBytes(Math.ceil(validatorCount / 8)),
+      quorum: BigInt(`0x${bytesToHex(reader.readBytes(8))}`), members: reader.readBytes(Math.ceil(validatorCount / 8)),
     };
     requireCondition(claim.levelCount >= 1 && claim.levelCount <= MAX_LEVEL_COUNT, `k is ${claim.levelCount}, expected 1 to ${MAX_LEVEL_COUNT}`);
     claims.push(claim);
