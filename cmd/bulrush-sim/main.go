@@ -23,6 +23,7 @@ import (
 var generators = map[string]func(seed uint64, validatorCount int) *sim.Scenario{
 	"faults":      sim.GenerateScenario,
 	"failover":    sim.GenerateFailover,
+	"standbys":    sim.GenerateStandbys,
 	"scramble":    sim.GenerateScramble,
 	"split-votes": sim.GenerateSplitVotes,
 	"streaming":   sim.GenerateStreamingScenario,

@@ -89,7 +89,7 @@ func TestRestoredThirdWaitsAndKeepsAFinalPayment(t *testing.T) {
 
 	w.startNode(getHome("first", intact))
 	w.stopProcess(processes[2])
-	w.runCommand("rebuild-signing-state --home first-2 --accept-risk --response-timeout %s", testTimeout)
+	w.runCommand("rebuild-signing-state --home first-2 --accept-risk --lost operator-3 --response-timeout %s", testTimeout)
 	w.startNode(getHome("first", 2))
 	for index := range 4 {
 		w.waitForStatus(w.getURL(index), "voting", 0)

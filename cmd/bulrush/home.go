@@ -146,6 +146,7 @@ func newRebuildCommand() *cobra.Command {
 		Long: "A validator without signing state needs a new lease. If the others are no quorum, the chain cannot grant one.\n" +
 			"This command fetches the validator's own units from its peers, so that it continues after them at its next start.\n" +
 			"It refuses unless every validator responds, and those that kept their signing state weigh over a third.\n" +
+			"A standby does not respond for its holder.\n" +
 			"If a hostile validator withholds a unit of this key, the validator signs twice and is banned.\n" +
 			"Without --accept-risk, it only checks the responses.",
 	}
@@ -155,6 +156,8 @@ func newRebuildCommand() *cobra.Command {
 	flags.BoolVar(&options.AcceptsRisk, "accept-risk", false, "rebuild, at the risk of a ban if a response is false")
 	flags.StringSliceVar(&options.ExcludedNames, "exclude", nil,
 		"names of validators that need not respond, because their processes and data no longer exist")
+	flags.StringSliceVar(&options.LostNames, "lost", nil,
+		"names of validators that may respond without their signing state, because the homes that had it no longer exist")
 	flags.DurationVar(&options.ResponseTimeout, "response-timeout", 15*time.Second, "the longest wait for the responses")
 	flags.DurationVar(&options.FetchTimeout, "fetch-timeout", 5*time.Minute, "the longest wait for blocks and units")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -78,7 +78,8 @@ func TestRebuiltSigningStateResumesTheSameChain(t *testing.T) {
 	}
 	w.stopProcess(processes[2])
 	w.requireFailure("Weight 1 has not responded: operator-3", rebuild+"first-2", getTimeout())
-	w.runCommand(rebuild+"first-2 --accept-risk", getTimeout())
+	w.requireFailure("add --lost operator-3", rebuild+"first-2 --accept-risk", getTimeout())
+	w.runCommand(rebuild+"first-2 --accept-risk --lost operator-3", getTimeout())
 	w.startNode(getHome("first", 2))
 	// Until then node 0 is in the state no_quorum, which the transfer command reports at once.
 	w.waitForStatus(w.getURL(0), "voting", 0)

@@ -10,10 +10,11 @@ import (
 // offlineConnections are the connections of a replica that is opened without a network.
 type offlineConnections struct{}
 
-func (offlineConnections) SetIdentity(transport.Identity)       {}
-func (offlineConnections) SetNetwork(*chain.Network)            {}
-func (offlineConnections) SetLeaseHolders([]transport.Identity) {}
-func (offlineConnections) IsStandbyAt(transport.PeerID) bool    { return false }
+func (offlineConnections) SetIdentity(transport.Identity)           {}
+func (offlineConnections) SetNetwork(*chain.Network)                {}
+func (offlineConnections) SetLeaseHolders([]transport.Identity)     {}
+func (offlineConnections) IsStandbyAt(transport.PeerID) bool        { return false }
+func (offlineConnections) ReachesOnlyStandby(transport.PeerID) bool { return false }
 func (offlineConnections) FindStandbyValidator(transport.PeerID) (transport.PeerID, bool) {
 	return 0, false
 }

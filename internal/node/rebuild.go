@@ -30,6 +30,8 @@ type RebuildOptions struct {
 	AcceptsRisk                   bool
 	// ExcludedNames lists the validators whose responses the rebuild does not need.
 	ExcludedNames []string
+	// LostNames lists the validators that may respond from a home without their signing state.
+	LostNames []string
 }
 
 // RebuildSigningState runs a validator without a signer until it has rebuilt its signing state from its peers.
@@ -100,15 +102,27 @@ func (p *rebuildProcess) createRebuilder() error {
 	config := replica.RebuilderConfig{FormatNames: func(indexes []chain.ValidatorIndex) string {
 		return strings.ReplaceAll(p.node.formatNames(indexes, len(indexes)), ", ", ",")
 	}}
-	for _, name := range p.options.ExcludedNames {
-		index := slices.Index(names, name)
-		if index < 0 {
-			return fmt.Errorf("--exclude names %q, which is no validator of the genesis", name)
-		}
-		config.Excluded = append(config.Excluded, chain.ValidatorIndex(index))
+	var err error
+	if config.Excluded, err = findValidatorIndexes(names, "--exclude", p.options.ExcludedNames); err != nil {
+		return err
+	}
+	if config.Lost, err = findValidatorIndexes(names, "--lost", p.options.LostNames); err != nil {
+		return err
 	}
 	p.rebuilder = replica.NewRebuilder(p.node.replica, config)
 	return nil
+}
+
+// findValidatorIndexes returns the index in names of each of the values of flag.
+func findValidatorIndexes(names []string, flag string, values []string) (indexes []chain.ValidatorIndex, _ error) {
+	for _, name := range values {
+		index := slices.Index(names, name)
+		if index < 0 {
+			return nil, fmt.Errorf("%s names %q, which is no validator of the genesis", flag, name)
+		}
+		indexes = append(indexes, chain.ValidatorIndex(index))
+	}
+	return indexes, nil
 }
 
 func (p *rebuildProcess) beginFetching(now time.Duration) error {

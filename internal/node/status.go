@@ -113,8 +113,8 @@ func (n *node) describeMissing(reach *reachability) (causes []string) {
 	case !validators.IsQuorum(eligibleWeight):
 		causes = append(causes, "the validators that are not banned are no quorum, so the network needs a new genesis")
 	case !validators.IsQuorum(eligibleWeight - sumWeight(causeAbstaining)):
-		causes = append(causes, "no era can end until a validator without signing state runs `bulrush rebuild-signing-state`, "+
-			"or `bulrush confirm-moved-home` if its home was only moved")
+		causes = append(causes, "a process without signing state may be a standby, so first start or reconnect its holder; if that home is gone, "+
+			"no era can end until such a validator runs `bulrush rebuild-signing-state`, or `bulrush confirm-moved-home` if its home was only moved")
 	}
 	return causes
 }

@@ -18,10 +18,10 @@ func (r *Replica) getServedWeights() []chain.Weight {
 	return []chain.Weight{1}
 }
 
-// getServedBarrier returns the height that the node's observers must reach to be current. An observer that is not
-// in service knows none. It is safe for concurrent use.
+// getServedBarrier returns the height that the node's observers must reach to be current. An observer or a standby
+// that is not in service knows none. It is safe for concurrent use.
 func (r *Replica) getServedBarrier() chain.Height {
-	if !r.isValidator && !r.reads.isInService.Load() {
+	if !r.barrier.ownsLease.Load() && !r.reads.isInService.Load() {
 		return math.MaxUint64
 	}
 	return r.GetReadBarrier()

@@ -49,6 +49,7 @@ func (h *testHost) SetIdentity(own transport.Identity)       { h.identity = own 
 func (*testHost) SetNetwork(*chain.Network)                  {}
 func (*testHost) SetLeaseHolders([]transport.Identity)       {}
 func (*testHost) IsStandbyAt(transport.PeerID) bool          { return false }
+func (*testHost) ReachesOnlyStandby(transport.PeerID) bool   { return false }
 func (*testHost) ReplacePeer(transport.PeerID)               {}
 func (*testHost) GetInitialWindowBytes(transport.PeerID) int { return 0 }
 

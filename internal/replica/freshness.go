@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 )
@@ -28,6 +29,7 @@ func (r *Replica) buildReadIndex() {
 		Network: r.config.Network, Self: r.getSelfID(), Verifier: r.config.Verifier, Transport: r.config.Transport,
 		Reads: r.config.Reads, Seed: r.config.Seed + uint64(r.config.Network.Epoch), FindPosition: r.findReadPosition,
 		IsStandbyAt: r.config.Connections.IsStandbyAt, ReplacePeer: r.config.Connections.ReplacePeer,
+		ReachesOnlyStandby: func(peer transport.PeerID) bool { return r.reachesOnlyStandby(chain.ValidatorIndex(peer)) },
 	}
 	if r.isValidator {
 		config.Signer = r.signing.GetIdentitySigner()

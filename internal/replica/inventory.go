@@ -79,7 +79,10 @@ func (r *Replica) handleInventoryMessage(peer chain.ValidatorIndex, encoded []by
 			})
 		}
 	} else if received := readInventory(reader, r.validators.Len()); reader.Finish() == nil && received.nonce == r.startup.nonce {
-		r.inventories.responses[peer] = received
+		// A standby may respond directly, and its holder through a relay.
+		if held := r.inventories.responses[peer]; held == nil || received.hasSigningState || !held.hasSigningState || held.era < received.era {
+			r.inventories.responses[peer] = received
+		}
 		r.notePeerEra(peer, received.era)
 	}
 	if err := reader.Finish(); err != nil {
@@ -92,7 +95,7 @@ func (r *Replica) handleInventoryMessage(peer chain.ValidatorIndex, encoded []by
 // node discards every buffer that can hold one, as a restart does.
 func (r *Replica) buildInventory(requester chain.ValidatorIndex, nonce uint64) *inventory {
 	built := &inventory{
-		nonce: nonce, era: r.getProvenEra(), hasSigningState: r.signing.OwnsLease(), isStalled: r.isDAGStalled(),
+		nonce: nonce, era: r.getProvenEra(), hasSigningState: r.ownsLatestLease(), isStalled: r.isDAGStalled(),
 		unitCounts: make([]uint32, r.validators.Len()),
 	}
 	if built.era == r.era {

@@ -33,6 +33,24 @@ func (r *Replica) announceLeases(start *chain.EraStart) {
 	}
 	r.config.Connections.SetLeaseHolders(holders)
 	r.leaseRequests.pool.EnterEra(start)
+	if r.startup.responses != nil && !r.isStartupObsolete() {
+		r.updateReadBarrier()
+	}
+}
+
+// ownsLatestLease reports whether the home owns the lease of the log's era, and no verified checkpoint has moved it.
+func (r *Replica) ownsLatestLease() bool {
+	if !r.signing.OwnsLease() || r.getProvenEra() == r.era {
+		return r.signing.OwnsLease()
+	}
+	home, leases := r.signing.GetHome(), r.config.Network.GetEraStart(r.getProvenCheckpoint()).Leases
+	return int(r.self) < len(leases) && home.OwnsLease(&leases[r.self])
+}
+
+// hasLaterLease reports whether the chain has granted the key of peer a lease after era.
+func (r *Replica) hasLaterLease(peer chain.ValidatorIndex, era chain.Era) bool {
+	leases := r.core.GetDAG().Start.Leases
+	return int(peer) < len(leases) && leases[peer].FirstEra > era
 }
 
 // GetLeaseStatus returns the signing state of a validator, and the zero value in an observer.

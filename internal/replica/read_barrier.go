@@ -18,6 +18,8 @@ import (
 // After a loss of data, the validator may have reported a block that no peer has finalized yet. But
 // a quorum had voted for that block, so the barrier then uses the heights of the peers' votes.
 //
+// Only the home that owns a key's lease knows that key's votes, so no other response counts.
+//
 // An observer's barrier is the height in its log. Without a log it relies on the barriers of its peers.
 type readBarrier struct {
 	// hasLostData is set if the log may lack heights that were reported.
@@ -28,6 +30,8 @@ type readBarrier struct {
 	height chain.Height
 	// published is the result of GetReadBarrier.
 	published atomic.Uint64
+	// ownsLease is the result of ownsLatestLease at the last publication.
+	ownsLease atomic.Bool
 }
 
 // GetReadBarrier returns a height that the chain may have reached before this validator started,
@@ -40,6 +44,7 @@ func (r *Replica) publishReadBarrier() {
 		height = 0
 	}
 	r.barrier.published.Store(uint64(height))
+	r.barrier.ownsLease.Store(r.isValidator && r.ownsLatestLease())
 }
 
 // lacksLoggedBlocks reports whether the log records a final block above the executed ones.
@@ -58,8 +63,10 @@ func (r *Replica) updateReadBarrier() {
 		height chain.Height
 		weight chain.Weight
 	}
+	r.markSupersededResponses()
 	claims := make([]claim, 0, len(r.startup.responses))
-	if !r.barrier.hasLostData {
+	// Beside its holder, a standby relies on its log as an observer does.
+	if !r.barrier.hasLostData && (r.ownsLatestLease() || r.standby.isActive) {
 		claims = append(claims, claim{r.barrier.loggedHeight, r.validators.Weights[r.self]})
 	}
 	for index, response := range r.startup.responses {
@@ -80,6 +87,20 @@ func (r *Replica) updateReadBarrier() {
 		if r.validators.IsQuorum(weight) {
 			r.barrier.height = max(claimed.height, r.barrier.loggedHeight)
 			return
+		}
+	}
+}
+
+// markSupersededResponses makes a validator that has lost data repeat its query to the peers whose leases have changed
+// since the eras of their responses. Such a peer may be a former holder that is cut off from its successor.
+func (r *Replica) markSupersededResponses() {
+	if !r.barrier.hasLostData || r.recovery.hasCaughtUp {
+		return
+	}
+	for index, response := range r.startup.responses {
+		if response != nil && !response.HasLostData && r.hasLaterLease(chain.ValidatorIndex(index), response.era) {
+			response.MarkAsStandby()
+			r.startup.repeatAt = min(r.startup.repeatAt, r.now+r.getStartupQueryInterval())
 		}
 	}
 }

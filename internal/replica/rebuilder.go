@@ -16,6 +16,8 @@ var ErrQuorumSigns = errors.New("a quorum is still signing units, so the chain n
 type RebuilderConfig struct {
 	// Excluded lists the validators whose data no longer exists, according to the operator.
 	Excluded []chain.ValidatorIndex
+	// Lost lists those that run in another home because the one with their signing state no longer exists, according to the operator.
+	Lost []chain.ValidatorIndex
 	// FormatNames returns the comma-separated names of validators.
 	FormatNames func([]chain.ValidatorIndex) string
 }
@@ -24,6 +26,7 @@ type RebuilderConfig struct {
 //
 //   - Every validator that is neither banned nor excluded has stated, in a stall, which units it
 //     holds, and the DAG has all of them. So none of them holds a unit of this key that the log lacks.
+//     A standby cannot be told from the replacement of a lost home, so only the latter's operator can let it respond for its key.
 //   - Those that kept their signing state weigh over a third. So one of them is in the top level of
 //     each summit and in each certificate, and the DAG has the levels below. The next unit of this
 //     key cites that whole DAG, which restores its own part of the top level.
@@ -48,7 +51,10 @@ func (b *Rebuilder) SendRequests() time.Duration {
 		return r.deadline
 	}
 	if r.now >= r.startedAt+relayInterval {
-		r.relayRequest(r.encodeInventoryRequest(), func(peer chain.ValidatorIndex) bool { return !r.isConnected(peer) })
+		r.relayRequest(r.encodeInventoryRequest(), func(peer chain.ValidatorIndex) bool {
+			stated := r.inventories.responses[peer]
+			return !r.isHolderConnected(peer) || (stated != nil && !stated.hasSigningState)
+		})
 	}
 	if !r.isRunning {
 		return r.deadline
@@ -67,7 +73,8 @@ func (b *Rebuilder) GetReport() (report RebuildReport) {
 	for _, peer := range r.listUnbannedPeers() {
 		switch stated := r.inventories.responses[peer]; {
 		case slices.Contains(b.config.Excluded, peer):
-		case stated == nil || stated.era > r.getProvenEra() || (stated.hasSigningState && !r.hasProvenResponse(peer)):
+		case stated == nil || stated.era > r.getProvenEra() ||
+			(stated.hasSigningState && (!r.hasProvenResponse(peer) || r.hasLaterLease(peer, stated.era))):
 			report.Silent = append(report.Silent, peer)
 		case stated.hasSigningState:
 			report.Intact = append(report.Intact, peer)
@@ -82,14 +89,15 @@ func (b *Rebuilder) GetReport() (report RebuildReport) {
 func (b *Rebuilder) CheckResponses() error {
 	report, validators := b.GetReport(), b.replica.validators
 	intactWeight := validators.SumWeights(report.Intact)
+	standbys := slices.DeleteFunc(slices.Clone(report.Abstaining), func(peer chain.ValidatorIndex) bool { return slices.Contains(b.config.Lost, peer) })
 	switch {
 	case validators.IsQuorum(validators.SumWeights(b.listAdvancing(report.Intact))):
 		return ErrQuorumSigns
 	case !validators.ExceedsOneThird(intactWeight):
 		remedy := "export the node or archive with the highest final block and start a new network from that export"
-		if validators.ExceedsOneThird(intactWeight + validators.SumWeights(report.Silent)) {
+		if absent := slices.Concat(report.Silent, standbys); validators.ExceedsOneThird(intactWeight + validators.SumWeights(absent)) {
 			remedy = fmt.Sprintf("start or upgrade %s and repeat the command; if their signing state is lost too, %s",
-				b.config.FormatNames(report.Silent), remedy)
+				b.config.FormatNames(absent), remedy)
 		}
 		if len(report.Abstaining) != 0 || !b.replica.signing.GetHome().LacksUnits {
 			remedy = "run `bulrush confirm-moved-home` for each validator whose home was only moved; otherwise " + remedy
@@ -100,6 +108,10 @@ func (b *Rebuilder) CheckResponses() error {
 		return fmt.Errorf("no response from %[1]s, which may hold a unit that this validator would sign again; start or "+
 			"upgrade them and repeat the command, or, if their processes and data no longer exist, add --exclude %[1]s",
 			b.config.FormatNames(report.Silent))
+	case len(standbys) != 0:
+		return fmt.Errorf("no response from %[1]s with its signing state, only from a standby or a new home; the original may hold a unit that "+
+			"this validator would sign again, so start or reconnect it and repeat the command, or, if it no longer exists, add --lost %[1]s",
+			b.config.FormatNames(standbys))
 	}
 	return nil
 }

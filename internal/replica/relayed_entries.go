@@ -47,7 +47,7 @@ func (r *Replica) relayPendingEntries() {
 func (r *Replica) isConnectedToQuorum() bool {
 	var connectedWeight chain.Weight
 	for index, weight := range r.validators.Weights {
-		if validator := chain.ValidatorIndex(index); validator == r.self || r.isConnected(validator) {
+		if validator := chain.ValidatorIndex(index); validator == r.self || r.isHolderConnected(validator) {
 			if connectedWeight += weight; r.validators.IsQuorum(connectedWeight) {
 				return true
 			}

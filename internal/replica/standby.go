@@ -29,6 +29,17 @@ func (r *Replica) isConnected(validator chain.ValidatorIndex) bool {
 	return r.isReachable(validator) && !r.config.Connections.IsStandbyAt(transport.PeerID(validator))
 }
 
+// reachesOnlyStandby reports whether the connection to validator leads to another home than that of its lease.
+// A validator whose core does not run may know only outdated leases.
+func (r *Replica) reachesOnlyStandby(validator chain.ValidatorIndex) bool {
+	return r.isRunning && r.config.Connections.ReachesOnlyStandby(transport.PeerID(validator))
+}
+
+// isHolderConnected reports whether the connection to validator carries that validator's weight.
+func (r *Replica) isHolderConnected(validator chain.ValidatorIndex) bool {
+	return r.isConnected(validator) && !r.reachesOnlyStandby(validator)
+}
+
 // updateStandbyMode keeps the mode if the two kinds of connection have equal weights, as they do without any.
 // It ignores the lease, because a holder that was paused or cut off learns of its successor only as a standby.
 func (r *Replica) updateStandbyMode() {
@@ -58,6 +69,7 @@ func (r *Replica) setStandbyMode(isActive bool) {
 	}
 	r.standby.isActive, r.deadline = isActive, r.now
 	r.catchUp.SetFollow(isActive)
+	r.updateReadBarrier()
 	if isActive {
 		if r.follower.certifiedAt = r.now; r.isRunning {
 			r.reloadCore()

@@ -96,6 +96,8 @@ func (r *Replica) encodeStartupQuery() []byte {
 // queryPeer follows a new connection.
 func (r *Replica) queryPeer(peer chain.ValidatorIndex) {
 	r.startup.formation.recordConnection(r.now, peer)
+	// The notice may be that of another process of the key.
+	r.recordNotice(peer, false)
 	if r.isResponseMissing(peer) || !r.signing.MaySign() {
 		r.sendEncoded(peer, r.encodeStartupQuery())
 	}
@@ -111,7 +113,7 @@ func (r *Replica) queryRandomPeers(peerCount int) {
 		r.sendEncoded(peer, query)
 	}
 	if peerCount >= r.validators.Len() && !r.isConnectedToQuorum() {
-		r.relayRequest(query, func(peer chain.ValidatorIndex) bool { return !r.isReachable(peer) })
+		r.relayRequest(query, func(peer chain.ValidatorIndex) bool { return !r.isReachable(peer) || r.reachesOnlyStandby(peer) })
 	}
 }
 
@@ -143,11 +145,15 @@ func (r *Replica) serveStartupQuery(peer transport.PeerID, validator chain.Valid
 
 func (r *Replica) encodeStartupResponse(validator chain.ValidatorIndex, query *wire.StartupQuery) []byte {
 	report := r.signing.BuildReport(r.now, r.config.Timing.IdleRound)
-	return wire.Encode(getEraAfter(r.getDurableCheckpoint()), &wire.StartupResponse{
+	response := &wire.StartupResponse{
 		Nonce: query.Nonce, FinalHeight: r.syncedHeights[chain.NetworkThreshold], VoteHeight: r.core.FindHighestVote(),
 		HasLostData: r.barrier.hasLostData && !r.recovery.hasCaughtUp, HoldsLease: report.HoldsLease, IsStalled: report.IsStalled || r.core.IsCertificationStalled(),
 		Header: r.findHighestReceivedHeader(validator),
-	})
+	}
+	if !r.ownsLatestLease() {
+		response.MarkAsStandby()
+	}
+	return wire.Encode(getEraAfter(r.getDurableCheckpoint()), response)
 }
 
 func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era, response *wire.StartupResponse) {
@@ -156,7 +162,9 @@ func (r *Replica) handleStartupResponse(peer chain.ValidatorIndex, era chain.Era
 		return
 	}
 	if !r.config.Connections.IsStandbyAt(transport.PeerID(peer)) {
-		r.signing.HandleReport(r.now, peer, signing.Report{Era: era, HoldsLease: response.HoldsLease, IsStalled: response.IsStalled})
+		r.signing.HandleReport(r.now, peer, signing.Report{
+			Era: era, HoldsLease: response.HoldsLease, IsStalled: response.IsStalled, IsStandby: response.IsFromStandby(),
+		})
 	}
 	if held := startup.responses[peer]; held == nil || held.HasLostData {
 		if startup.responses[peer] = (&startupResponse{response, era}); held == nil {
@@ -243,12 +251,12 @@ func (r *Replica) awaitsRemainingPeers() bool {
 func (r *Replica) getRemainingPeersDeadline() time.Duration {
 	startup := &r.startup
 	deadline, limit := startup.quorumAt, startup.quorumAt+remainingPeersTimeout
-	for index := range startup.responses {
+	for index, response := range startup.responses {
 		peer := chain.ValidatorIndex(index)
 		switch {
-		case peer == r.self || startup.responses[peer] != nil:
+		case peer == r.self || (response != nil && !response.IsFromStandby()):
 		// A validator that is a quorum by itself may have no response yet.
-		case r.isReachable(peer) || startup.lastResponseAt == 0:
+		case (response == nil && r.isReachable(peer)) || startup.lastResponseAt == 0:
 			return limit
 		default:
 			deadline = min(startup.lastResponseAt+connectionTimeout, limit)

@@ -299,7 +299,8 @@ func (m *Machine) Advance(now time.Duration, input Input) Output {
 }
 
 func (m *Machine) advanceWithoutLease(now time.Duration, isDisplaced bool) {
-	needsValidator := !isDisplaced && m.reports.showStall(now, m.config, m.start)
+	// A resumption needs a quorum of the leases' owners, as the chain does. Other homes only tell the operator of a stall.
+	needsValidator := !isDisplaced && m.reports.showStall(now, m.config, m.start, !m.OwnsLease())
 	switch {
 	case m.state == StateResumed:
 	case needsValidator && m.OwnsLease():

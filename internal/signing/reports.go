@@ -14,6 +14,8 @@ type Report struct {
 	HoldsLease bool
 	// IsStalled is set if the peer has seen no new certificate for StallTimeout, or just after a stall for repeatedStallTimeout.
 	IsStalled bool
+	// IsStandby is set if the peer's home does not own its key's lease, and so knows nothing of the units that the owner holds.
+	IsStandby bool
 }
 
 type receivedReport struct {
@@ -26,6 +28,10 @@ type reports []*receivedReport
 
 // HandleReport takes the report of a peer that has no validator connection to another process of the key.
 func (m *Machine) HandleReport(now time.Duration, peer chain.ValidatorIndex, report Report) {
+	held := m.reports[peer]
+	if report.IsStandby && held != nil && !held.IsStandby && held.Era >= report.Era && now < held.receivedAt+reportLifetime {
+		return
+	}
 	m.reports[peer] = &receivedReport{report, now}
 }
 
@@ -40,7 +46,8 @@ func (m *Machine) BuildReport(now, idleRound time.Duration) Report {
 
 // showStall reports whether the era of start cannot end without a resumption: a quorum has reported from
 // it, and either the holders are no quorum or a quorum is stalled. The process counts as stalled and as no holder.
-func (r reports) showStall(now time.Duration, config Config, start *chain.EraStart) bool {
+// Unless countsStandbys is set, a standby's report counts as none.
+func (r reports) showStall(now time.Duration, config Config, start *chain.EraStart, countsStandbys bool) bool {
 	validators := config.Network.Validators
 	var reportedWeight, stalledWeight, unleasedWeight chain.Weight
 	for index, weight := range validators.Weights {
@@ -51,7 +58,7 @@ func (r reports) showStall(now time.Duration, config Config, start *chain.EraSta
 		switch {
 		case start.Standings[index].Banned:
 			unleasedWeight += weight
-		case report != nil && report.Era == start.Era:
+		case report != nil && report.Era == start.Era && (countsStandbys || !report.IsStandby):
 			reportedWeight += weight
 			if !report.HoldsLease {
 				unleasedWeight += weight

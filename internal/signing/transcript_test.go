@@ -109,6 +109,7 @@ func (s *transcript) runCommand(name string, arguments []string) {
 		s.start.Standings[s.parseNumber(arguments[0])].Banned = true
 	case "report":
 		report := Report{Era: s.start.Era, HoldsLease: slices.Contains(arguments, "holder"), IsStalled: slices.Contains(arguments, "stalled")}
+		report.IsStandby = slices.Contains(arguments, "standby")
 		if slices.Contains(arguments, "old-era") {
 			report.Era--
 		}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
@@ -105,6 +106,15 @@ type StartupResponse struct {
 	// HoldsLease and IsStalled are those of signing.Report.
 	HoldsLease, IsStalled bool
 	Header                *chain.Header
+}
+
+// MarkAsStandby states that the sender's home does not own its key's lease, so the key may have voted for any block.
+// A receiver that lacks IsFromStandby ignores both heights too.
+func (m *StartupResponse) MarkAsStandby() { m.HasLostData, m.VoteHeight = true, math.MaxUint64 }
+
+// IsFromStandby reports whether the sender has called MarkAsStandby.
+func (m *StartupResponse) IsFromStandby() bool {
+	return m.HasLostData && m.VoteHeight == math.MaxUint64
 }
 
 // GetKind returns KindStartupResponse.

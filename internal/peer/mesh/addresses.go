@@ -215,15 +215,15 @@ func (m *Mesh) storeAddressRecord(record *addressRecord) *peer {
 
 // learnAddress makes address the one at which target is dialed. The caller holds m.mutex.
 func (m *Mesh) learnAddress(target *peer, address string, mayBeLocal bool) {
-	if !target.isValidator || target.address.IsPinned || address == target.address.HostPort || genesis.ValidateAddress(address) != nil {
-		return
+	if address != target.address.HostPort && target.acceptsAddress(address, mayBeLocal) {
+		target.address.HostPort = address
+		m.reportAddress(target)
 	}
-	// A remote validator must not direct this node's dials at its own host or link.
-	if isWildcardAddress(address) || (IsLocalAddress(address) && !mayBeLocal) {
-		return
-	}
-	target.address.HostPort = address
-	if m.config.OnAddress != nil {
-		m.config.OnAddress(chain.ValidatorIndex(target.id), address)
-	}
+}
+
+// acceptsAddress reports whether this node may dial an address that the peer has advertised.
+// A remote validator must not direct this node's dials at its own host or link.
+func (p *peer) acceptsAddress(address string, mayBeLocal bool) bool {
+	return p.isValidator && !p.address.IsPinned && genesis.ValidateAddress(address) == nil &&
+		!isWildcardAddress(address) && (mayBeLocal || !IsLocalAddress(address))
 }

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -116,15 +115,6 @@ func (m *Mesh) maintainPeers(now time.Duration, wasSuspended bool) time.Duration
 	return min(checkTime, handshakeTime)
 }
 
-// selectDialAddress returns to the registered address now and then. A validator that has
-// advertised a wrong one cannot correct it at a node that it does not dial, such as an observer.
-func (p *peerState) selectDialAddress() string {
-	if p.failureCount%registeredDialPeriod == 0 {
-		return cmp.Or(p.address.RegisteredHostPort, p.address.HostPort)
-	}
-	return p.address.HostPort
-}
-
 func (m *Mesh) getDialTime(target *peer) time.Duration {
 	var delay time.Duration
 	if target.failureCount > 0 {
@@ -151,7 +141,7 @@ func (m *Mesh) finishDial(target *peer, err error) {
 		m.config.Logger.Warn("cannot connect to a validator", "peer", target.id, "error", err)
 	}
 	if err != nil && !errors.Is(err, errRedundant) {
-		target.dialError, target.isUnreachable = err, target.connection.Load() == nil
+		target.dialError, target.isUnreachable = err, target.connection.Load() == nil || target.reachesOnlyStandby()
 		m.counters.failedDialCount.Add(1)
 	}
 	if errors.Is(err, refusalBlocked) {
@@ -180,7 +170,8 @@ func (m *Mesh) dialValidator(target *peer, address string, timeout time.Duration
 func (m *Mesh) handleOutbound(link *connection, target *peer) error {
 	m.mutex.Lock()
 	m.renewHandshakeSlot(target, m.getTime())
-	isRedundant := target.connection.Load() != nil || target.inboundHandshake != nil
+	link.isHolderSearch = target.reachesOnlyStandby()
+	isRedundant := (target.connection.Load() != nil && !link.isHolderSearch) || target.inboundHandshake != nil
 	m.mutex.Unlock()
 	if isRedundant {
 		link.abortConnection(errRedundant)

@@ -80,7 +80,7 @@ func (m *Mesh) authenticateValidator(link *connection, target *peer) error {
 	if key != target.key {
 		return fmt.Errorf("peer has key %s, expected %s", key, target.key)
 	}
-	received, err := m.exchangeHellos(link, target.isLocalArbiter)
+	received, err := m.exchangeHellos(link, target)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (m *Mesh) authenticateObserver(link *connection, dialer *preamble, leasedSl
 	if index, found := network.Validators.FindIndex(key); found && dialer.epoch <= network.Epoch {
 		return fmt.Errorf("validator %d dialed as an observer", index)
 	}
-	received, err := m.exchangeHellos(link, true)
+	received, err := m.exchangeHellos(link, nil)
 	if err != nil {
 		return err
 	}
@@ -135,8 +135,43 @@ type hello struct {
 	generation uint64
 }
 
-// exchangeHellos does what precedes installConnection, which sends the arbiter's generation.
-func (m *Mesh) exchangeHellos(link *connection, isLocalArbiter bool) (hello, error) {
+// exchangeHellos does what precedes installConnection, which sends the arbiter's generation. validator is nil for an observer.
+func (m *Mesh) exchangeHellos(link *connection, validator *peer) (received hello, err error) {
+	if !link.isHolderSearch {
+		if err := m.sendHello(link); err != nil {
+			return hello{}, err
+		}
+	}
+	if received, err = readHello(link.tls); err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	if link.isHolderSearch {
+		if err := m.checkReplacement(validator, received.identity); err != nil {
+			return hello{}, err
+		}
+		if err := m.sendHello(link); err != nil {
+			return hello{}, err
+		}
+	}
+	if validator != nil && !validator.isLocalArbiter {
+		if err := binary.Read(link.tls, binary.BigEndian, &received.generation); err != nil {
+			return hello{}, fmt.Errorf("read hello: %w", err)
+		}
+	}
+	link.remoteIdentity, link.remoteSession = received.identity, received.session
+	// TLS has authenticated the sender's own record, which need not be the latest of its key.
+	if records, _ := decodeAddressRecords([]byte(received.record)); len(records) != 0 {
+		link.remoteAddress = records[0].address
+	}
+	records, err := m.verifyAddressRecords([]byte(received.record))
+	if len(records) != 0 {
+		received.verifiedRecord = records[0]
+	}
+	return received, err
+}
+
+// sendHello does not block, because the socket buffers the frame until the next read.
+func (m *Mesh) sendHello(link *connection) error {
 	m.mutex.Lock()
 	link.localIdentity = m.identity
 	sent := hello{identity: link.localIdentity, session: m.session}
@@ -144,23 +179,8 @@ func (m *Mesh) exchangeHellos(link *connection, isLocalArbiter bool) (hello, err
 		sent.record = string(m.addressRecords[m.config.Key.GetPublicKey()].appendRecord(nil))
 	}
 	m.mutex.Unlock()
-	// The write does not block, because the socket buffers it until the next read.
-	if _, err := link.tls.Write(sent.encodeFrame()); err != nil {
-		return hello{}, err
-	}
-	received, err := readHello(link.tls)
-	if err == nil && !isLocalArbiter {
-		err = binary.Read(link.tls, binary.BigEndian, &received.generation)
-	}
-	if err != nil {
-		return hello{}, fmt.Errorf("read hello: %w", err)
-	}
-	link.remoteIdentity, link.remoteSession = received.identity, received.session
-	records, err := m.verifyAddressRecords([]byte(received.record))
-	if len(records) != 0 {
-		received.verifiedRecord = records[0]
-	}
-	return received, err
+	_, err := link.tls.Write(sent.encodeFrame())
+	return err
 }
 
 func (h hello) encodeFrame() []byte {

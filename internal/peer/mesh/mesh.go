@@ -9,7 +9,7 @@
 //     dialer, so that a refusal costs no TLS handshake.
 //  2. handshake.go: TLS proves both keys, and one end of the pair decides
 //     whether the connection replaces the current one. A second process with
-//     a validator's key gets the slot of an observer instead (standby.go).
+//     a validator's key gets the slot of an observer instead (standby.go, holder_search.go).
 //  3. outbox.go: Send queues a message, and Flush encrypts and writes without blocking.
 //     Messages that tolerate a loss can take a UDP socket instead (datagram_socket.go).
 //  4. reader.go, inbox.go: one goroutine per connection reads within the

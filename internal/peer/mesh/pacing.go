@@ -93,7 +93,7 @@ func (m *Mesh) buildHandshakeQueues(now time.Duration) handshakeQueues {
 			continue
 		}
 		link := target.connection.Load()
-		needsDial := link == nil || link.getPathState() == pathDead
+		needsDial := link == nil || link.getPathState() == pathDead || link.lacksLease.Load()
 		if uint16(target.id) == m.selfIndex || target.isBlocked || target.isDialing || !needsDial {
 			continue
 		}

@@ -60,6 +60,9 @@ type peerState struct {
 	// key never changes in a validator.
 	key     chain.PublicKey
 	address Address
+	// holderAddress is the last address that the home of the lease has stated, or else the first one of a validator. It is
+	// empty in an observer. reportedAddress is the last one that Config.OnAddress got, or else the first one.
+	holderAddress, reportedAddress string
 	// nextAddressResponse is the time from which the peer may get the address records again.
 	nextAddressResponse time.Duration
 	// leaseHolder is the process that the validator's signing lease names.
@@ -122,6 +125,9 @@ func (m *Mesh) newValidator(validators *chain.ValidatorSet, index chain.Validato
 	created := m.newKeyedPeer(transport.PeerID(index), validators.Keys[index], validators.Len())
 	created.isValidator, created.address, created.isBlocked = true, address, validators.IsVacant(index)
 	created.isLocalArbiter = !m.isObserver() && isArbiter(m.selfIndex, uint16(index))
+	if created.reportedAddress = address.HostPort; !m.isObserver() {
+		created.holderAddress = address.HostPort
+	}
 	return created
 }
 
@@ -139,9 +145,14 @@ type connection struct {
 	isOutbound bool
 	// version is the negotiated version of the peer protocol.
 	version uint8
-	// The hellos have named localIdentity, remoteIdentity and remoteSession.
+	// The hellos have named localIdentity, remoteIdentity, remoteSession and remoteAddress.
 	localIdentity, remoteIdentity transport.Identity
 	remoteSession                 uint64
+	remoteAddress                 string
+	// isHolderSearch is set in a dial that began while a standby had the validator's slot (holder_search.go).
+	isHolderSearch bool
+	// lacksLease is set while the connection has a validator's slot, and remoteIdentity lacks that key's lease.
+	lacksLease atomic.Bool
 	// standbyOf is the validator whose key the other end holds, if it has not got that validator's slot.
 	standbyOf *peer
 	// sentRole and receivedRole hold the roleFlags of the last frameRole in each direction.
@@ -248,6 +259,7 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 	if link.isOutbound {
 		target.dialError = nil
 	}
+	m.classifyProcess(target)
 	if record := received.verifiedRecord; record != nil && target.isValidator && record.key == target.key {
 		m.storeAddressRecord(record)
 	}

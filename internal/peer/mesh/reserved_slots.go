@@ -38,7 +38,7 @@ func (m *Mesh) authenticateReservedObserver(link *connection, slot *peer) error 
 	if key != slot.key {
 		return fmt.Errorf("peer has key %s, expected %s", key, slot.key)
 	}
-	received, err := m.exchangeHellos(link, true)
+	received, err := m.exchangeHellos(link, nil)
 	if err != nil {
 		return err
 	}

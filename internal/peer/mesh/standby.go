@@ -56,6 +56,7 @@ func (m *Mesh) SetLeaseHolders(holders []transport.Identity) {
 	defer m.mutex.Unlock()
 	for index, holder := range holders {
 		m.getPeers()[index].leaseHolder = holder
+		m.classifyProcess(m.getPeers()[index])
 	}
 	sendSignal(m.maintenanceSignal)
 }

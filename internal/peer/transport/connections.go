@@ -27,6 +27,14 @@ func (i Identity) computeRank(holder Identity) int {
 	return 0
 }
 
+// LacksLease reports whether the process i is of another home than the one that a lease of holder belongs to.
+func (i Identity) LacksLease(holder Identity) bool {
+	if holder == (Identity{}) {
+		return i != holder && !i.HasOverride
+	}
+	return i.HomeID != holder.HomeID
+}
+
 // CanDisplace reports whether the process i takes the validator connection from the reachable process current,
 // if the lease of their key names holder. A process replaces its own connection.
 func (i Identity) CanDisplace(current, holder Identity) bool {
@@ -49,6 +57,9 @@ type Connections interface {
 	// IsStandbyAt reports whether the validator peer is connected and treats this node as an observer.
 	// Process.HandleConnected is called again when that becomes known.
 	IsStandbyAt(peer PeerID) bool
+	// ReachesOnlyStandby reports whether the validator connection of peer belongs to a process that lacks the key's lease.
+	// The transport then keeps dialing the key. The result is false in an observer.
+	ReachesOnlyStandby(peer PeerID) bool
 	// FindStandbyValidator returns the validator whose key the connected standby peer has proved.
 	FindStandbyValidator(peer PeerID) (validator PeerID, isStandby bool)
 	// ReplacePeer makes an observer connect to another validator instead of peer.

@@ -69,6 +69,7 @@ func newFixture(t *testing.T, validatorCount int) *fixture {
 			Transport:    endpoint{fixture: f, self: transport.PeerID(index)},
 			FindPosition: func() (Position, bool) { return Position{f.eras[index], f.heights[index]}, true },
 			Reads:        NoReads{}, IsStandbyAt: func(transport.PeerID) bool { return false }, ReplacePeer: func(transport.PeerID) {},
+			ReachesOnlyStandby: func(transport.PeerID) bool { return false },
 		}
 		if index < validatorCount {
 			config.Signer = signers[index]

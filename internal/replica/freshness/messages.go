@@ -64,9 +64,9 @@ type Config struct {
 	Seed uint64
 	// FindPosition returns false while the invariants forbid a statement.
 	FindPosition func() (position Position, mayState bool)
-	// IsStandbyAt and ReplacePeer are those of transport.Connections.
-	IsStandbyAt func(transport.PeerID) bool
-	ReplacePeer func(transport.PeerID)
+	// IsStandbyAt, ReachesOnlyStandby and ReplacePeer are those of transport.Connections.
+	IsStandbyAt, ReachesOnlyStandby func(transport.PeerID) bool
+	ReplacePeer                     func(transport.PeerID)
 }
 
 func (c *Config) getInterval() time.Duration {

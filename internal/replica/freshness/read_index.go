@@ -280,7 +280,7 @@ func (r *ReadIndex) reachesQuorum() bool {
 	validators := r.config.Network.Validators
 	reachedWeight := validators.Weights[r.config.Self]
 	for index, weight := range validators.Weights {
-		if peer := transport.PeerID(index); r.config.isConnected(peer) && !r.config.IsStandbyAt(peer) {
+		if peer := transport.PeerID(index); r.config.isConnected(peer) && !r.config.IsStandbyAt(peer) && !r.config.ReachesOnlyStandby(peer) {
 			reachedWeight += weight
 		}
 	}

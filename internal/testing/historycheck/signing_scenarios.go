@@ -67,8 +67,13 @@ func runRestoredBackup(c *Cluster) {
 	c.requireRepair()
 }
 
-func (n *Node) rebuildSigningState() {
-	n.cluster.runBulrush(time.Minute, "rebuild-signing-state", "--home", n.home, "--accept-risk", "--response-timeout", "5s")
+// rebuildSigningState states that the homes with the signing states of lost no longer exist.
+func (n *Node) rebuildSigningState(lost ...*Node) {
+	arguments := []string{"rebuild-signing-state", "--home", n.home, "--accept-risk", "--response-timeout", "5s"}
+	for _, node := range lost {
+		arguments = append(arguments, "--lost", node.Name)
+	}
+	n.cluster.runBulrush(time.Minute, arguments...)
 }
 
 func runRebuildWithSilentPeer(c *Cluster) {
@@ -116,7 +121,7 @@ func runRestoredThird(c *Cluster) {
 	startNodes(holder)
 	stopNodes(syscall.SIGTERM, restored[0])
 	time.Sleep(5 * time.Second)
-	restored[0].rebuildSigningState()
+	restored[0].rebuildSigningState(restored...)
 	c.requireRepair()
 }
 
@@ -132,7 +137,7 @@ func runLostSigningState(c *Cluster) {
 	startNodes(wiped...)
 	c.requireStall(wiped...)
 	stopNodes(syscall.SIGTERM, wiped[0])
-	wiped[0].rebuildSigningState()
+	wiped[0].rebuildSigningState(wiped...)
 	c.requireRepair()
 }
 
@@ -154,7 +159,7 @@ func runRebuildOfMajority(c *Cluster) {
 	for _, node := range majority {
 		node.wipeHome()
 		node.writeConfiguration()
-		group.Go(node.rebuildSigningState)
+		group.Go(func() { node.rebuildSigningState(majority...) })
 	}
 	group.Wait()
 	startNodes(majority...)

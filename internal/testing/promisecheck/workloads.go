@@ -469,7 +469,11 @@ func (c *Cluster) rebuildSigningState(nodes []*Node) {
 		return
 	}
 	stopNodes(syscall.SIGTERM, node)
-	c.recordFault(node.index, "rebuild", runCommand(c.options.binary, "rebuild-signing-state", "--home", node.home, "--accept-risk"))
+	arguments := []string{"rebuild-signing-state", "--home", node.home, "--accept-risk"}
+	for _, lost := range nodes {
+		arguments = append(arguments, "--lost", lost.name)
+	}
+	c.recordFault(node.index, "rebuild", runCommand(c.options.binary, arguments...))
 	startNodes(node)
 }
 

@@ -129,6 +129,12 @@ func (e endpoint) IsStandbyAt(peer transport.PeerID) bool {
 	return remote != nil && int(peer) < len(e.validatorNodes) && e.links[remote.id].connectionID != 0 && remote.links[e.id].isStandby
 }
 
+// ReachesOnlyStandby implements transport.Connections. A node dials all machines, so it needs no search for the holder.
+func (e endpoint) ReachesOnlyStandby(peer transport.PeerID) bool {
+	end := e.findLink(peer)
+	return e.isValidator() && int(peer) < len(e.validatorNodes) && end.connectionID != 0 && end.identity.LacksLease(e.leaseHolders[peer])
+}
+
 // FindStandbyValidator implements transport.Connections.
 func (e endpoint) FindStandbyValidator(peer transport.PeerID) (validator transport.PeerID, isStandby bool) {
 	if end := e.findLink(peer); end.isStandby && end.connectionID != 0 {

@@ -34,9 +34,9 @@ func (n *node) destroyDisk() {
 }
 
 // runRebuild takes the steps of the rebuild command on the running node, restarts it after a success, and calls complete.
-func (n *node) runRebuild(excluded []chain.ValidatorIndex, complete func(error)) {
+func (n *node) runRebuild(excluded []chain.ValidatorIndex, complete func(error), lost ...chain.ValidatorIndex) {
 	rebuilder := replica.NewRebuilder(n.replica, replica.RebuilderConfig{
-		Excluded: excluded, FormatNames: func(indexes []chain.ValidatorIndex) string { return fmt.Sprint(indexes) },
+		Excluded: excluded, Lost: lost, FormatNames: func(indexes []chain.ValidatorIndex) string { return fmt.Sprint(indexes) },
 	})
 	steps, deadline := []func() error{rebuilder.BeginFetch, rebuilder.WriteSigningState}, n.run.now+rebuildTimeout
 	n.run.repeatUntil(func() bool {
@@ -183,7 +183,7 @@ func TestRebuildWaitsForTheHolderOfTheLastUnit(t *testing.T) {
 					if err != nil {
 						t.Error(err)
 					}
-				})
+				}, 1)
 			})
 		})
 	}
@@ -229,7 +229,7 @@ func TestConcurrentRebuildsKeepEveryFinalBlock(t *testing.T) {
 						if err != nil {
 							t.Errorf("seed %d: %v", seed, err)
 						}
-					})
+					}, 0, 1, 2, 3)
 				}
 			})
 		}
@@ -259,7 +259,7 @@ func TestFirstUnitAfterARebuildCitesTheWholeDAG(t *testing.T) {
 					lost.destroyDisk()
 					lost.resumeNode()
 				}
-				subject.runRebuild(nil, checkFirstUnit)
+				subject.runRebuild(nil, checkFirstUnit, 1)
 			})
 		}
 		runChecked(t, scenario)

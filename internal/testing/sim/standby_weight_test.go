@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/signing"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// addStandbys adds a standby of each of validators, and returns their machines.
+func (s *Scenario) addStandbys(validators ...int) (standbys []int) {
+	for _, validator := range validators {
+		standbys = append(standbys, s.AddSecondHome(validator))
+	}
+	s.Faults = append(s.Faults, Fault{Kind: FaultRunStandby, Nodes: standbys})
+	return standbys
+}
+
+const sitePartitionTime = 5 * time.Second
+
+func TestRebuildRefusesTheResponseOfAStandby(t *testing.T) {
+	t.Parallel()
+	scenario := newRebuildScenario(1, 4)
+	standby := scenario.addStandbys(1)[0]
+	scenario.Faults = append(scenario.Faults, Fault{Kind: FaultPartition, Nodes: []int{1}, Start: sitePartitionTime, Duration: rebuildTimeout + time.Second})
+	var rebuildErrors []error
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		r.runAt(sitePartitionTime, func() {
+			subject.destroyDisk()
+			subject.resumeNode()
+			subject.runRebuild(nil, func(err error) {
+				if subject.findPeerNode(1) != r.nodes[standby] {
+					t.Error("the standby lacks the connection of validator 1")
+				}
+				rebuildErrors = append(rebuildErrors, err)
+			})
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultPartition)
+	testutil.CheckErrorContains(t, rebuildErrors[0], "no response from [1] with its signing state", "--lost [1]")
+}
+
+// Validator 0 has direct links to the standby of validator 1, and none to its holder.
+func TestRebuildReachesAHolderBehindItsStandbyThroughARelay(t *testing.T) {
+	t.Parallel()
+	scenario := newRebuildScenario(1, 4)
+	scenario.Nodes[0].Weight, scenario.StopsAtHeal = 2, true
+	standby := scenario.addStandbys(1)[0]
+	scenario.Faults = append(scenario.Faults,
+		Fault{Kind: FaultPartition, Nodes: []int{1}, Bridges: []int{2, 3, standby}, Start: sitePartitionTime, Duration: 2 * rebuildTimeout})
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		r.runAt(sitePartitionTime, func() {
+			subject.destroyDisk()
+			subject.resumeNode()
+			subject.runRebuild(nil, func(err error) { testutil.RequireNoError(t, err) })
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultPartition)
+}
+
+// Validator 0 loses its home at the site with the quorum, and returns at that of validator 6 and five standbys.
+func TestStandbysGiveNoReadBarrier(t *testing.T) {
+	t.Parallel()
+	const lossTime, checkTime = sitePartitionTime + 4*time.Second, sitePartitionTime + 10*time.Second
+	scenario := newRebuildScenario(1, 7)
+	secondSite := append(scenario.addStandbys(1, 2, 3, 4, 5), 6)
+	scenario.Faults = append(scenario.Faults,
+		Fault{Kind: FaultPartition, Nodes: secondSite, Start: sitePartitionTime, Duration: lossTime - sitePartitionTime + 100*time.Millisecond},
+		Fault{Kind: FaultPartition, Nodes: append([]int{0}, secondSite...), Start: lossTime, Duration: checkTime - lossTime + time.Second})
+	scenario.script = func(r *run) {
+		subject, reportedHeight := r.nodes[0], chain.Height(0)
+		r.runAt(lossTime, func() {
+			reportedHeight = subject.reportedHeights[chain.NetworkThreshold]
+			subject.destroyDisk()
+			subject.resumeNode()
+		})
+		r.runAt(checkTime, func() {
+			if subject.findPeerNode(1) != r.nodes[secondSite[0]] || r.nodes[6].store.GetLastCommit().Height >= reportedHeight {
+				t.Fatal("validator 0 is not connected to a site that lags")
+			}
+			if barrier := subject.replica.GetReadBarrier(); barrier != math.MaxUint64 || subject.continuity.AllowsFinalHeight() {
+				t.Errorf("the barrier is %d with continuity %d after height %d was reported, expected none", barrier, subject.continuity, reportedHeight)
+			}
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultPartition)
+}
+
+// The image of validator 0 is at the site of validator 1 and two standbys, none of which has its last units.
+func TestStandbysCompleteNoQuorumForTheResumptionOfADiskImage(t *testing.T) {
+	t.Parallel()
+	scenario := newRebuildScenario(1, 4)
+	standbys, image := scenario.addStandbys(2, 3), scenario.AddSecondHome(0)
+	scenario.Faults = append(scenario.Faults,
+		Fault{Kind: FaultPartition, Nodes: append(standbys, 1, image), Start: sitePartitionTime, Duration: 15 * time.Second})
+	scenario.StopsAtHeal = true
+	scenario.script = func(r *run) {
+		subject := r.nodes[image]
+		r.runAt(sitePartitionTime+10*time.Millisecond, func() { subject.startSecondHome(FaultRunImage) })
+		r.runAt(sitePartitionTime+14*time.Second, func() {
+			if role := subject.getStatus().Lease.Role; role != signing.StateRequesting || subject.findPeerNode(2) != r.nodes[standbys[0]] {
+				t.Errorf("the image has the role %s, expected %s beside the standbys", role, signing.StateRequesting)
+			}
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultPartition)
+}
+
+// Validator 0 reaches one holder and two standbys. Only relays can bring it the units of a quorum.
+func TestValidatorBesideStandbysUsesRelays(t *testing.T) {
+	t.Parallel()
+	scenario := newRebuildScenario(1, 4)
+	standbys := scenario.addStandbys(2, 3)
+	scenario.Faults = append(scenario.Faults,
+		Fault{Kind: FaultPartition, Nodes: []int{0}, Bridges: append(standbys, 1), Start: sitePartitionTime, Duration: 20 * time.Second})
+	scenario.script = func(r *run) {
+		subject, hasUsedRelay := r.nodes[0], false
+		r.dropsMessage = func(sender, _ *node, encoded []byte) bool {
+			hasUsedRelay = hasUsedRelay || (sender == subject && subject.findPeerNode(2) == r.nodes[standbys[0]] && encoded[0] == replica.KindRelayedMessage)
+			return false
+		}
+		r.runAt(sitePartitionTime+6*time.Second, subject.restartProcess)
+		r.runAt(sitePartitionTime+19*time.Second, func() {
+			if status := subject.getStatus(); !hasUsedRelay || status.State != replica.StateVoting {
+				t.Errorf("validator 0 is %s (%s), and has used a relay: %t", status.State, status.Reason, hasUsedRelay)
+			}
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultPartition)
+}
+
+func TestRandomStandbysKeepPromises(t *testing.T) {
+	t.Parallel()
+	faultCounts := map[FaultKind]int{}
+	for seed := range testutil.SelectCoverage[uint64](6, 32) {
+		for kind, count := range runChecked(t, GenerateStandbys(seed, 4)).FaultCounts {
+			faultCounts[kind] += count
+		}
+	}
+	if faultCounts[FaultRunStandby] == 0 || faultCounts[FaultPartition] == 0 || faultCounts[FaultWipeDisk]+faultCounts[FaultWipeLog] == 0 {
+		t.Errorf("the faults that took effect are %v, expected standbys, partitions and lost homes", faultCounts)
+	}
+}
