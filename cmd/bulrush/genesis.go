@@ -38,15 +38,15 @@ func newRegisterCommand() *cobra.Command {
 	address := addRequiredFlag(command, "address", "the host:port at which other validators reach this one")
 	weight := command.Flags().Uint64("weight", 1, "voting weight, as agreed with the coordinator")
 	operatorKey := command.Flags().String("operator-key", "", "the public key of a key file that you keep offline; it can rotate the validator's key, or leave")
-	exportPath := command.Flags().String("export", "", "your own export of the chain that this one replaces; the build then refuses an earlier one")
+	exportPath := command.Flags().String("export", "", "your own export of the chain that this one replaces; the build then counts its weight, and refuses an earlier one")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		key, err := keys.Load(*keyPath)
 		if err != nil {
 			return err
 		}
-		var exported genesis.ExportedCommit
+		var exported genesis.OwnExport
 		if command.Flags().Changed("export") {
-			if exported, err = readExportedCommit(*exportPath); err != nil {
+			if exported, err = readOwnExport(*exportPath); err != nil {
 				return fmt.Errorf("--export: %w", err)
 			}
 		}
@@ -67,20 +67,55 @@ func newRegisterCommand() *cobra.Command {
 	return command
 }
 
-func readExportedCommit(path string) (genesis.ExportedCommit, error) {
+// readOwnExport needs only the first line of the export at path.
+func readOwnExport(path string) (genesis.OwnExport, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return genesis.ExportedCommit{}, err
+		return genesis.OwnExport{}, err
 	}
 	defer file.Close()
 	list, err := genesis.OpenAccountList(file)
 	if err != nil {
-		return genesis.ExportedCommit{}, err
+		return genesis.OwnExport{}, err
 	}
 	if list.Export == nil {
-		return genesis.ExportedCommit{}, fmt.Errorf("%s is a plain list, expected a file from bulrush export", path)
+		return genesis.OwnExport{}, fmt.Errorf("%s is a plain list, expected a file from bulrush export", path)
 	}
-	return list.Export.GetCommit(), checkNoDraft(list.Export)
+	return list.Export.GetOwnExport(path), checkNoDraft(list.Export)
+}
+
+// addOtherExports appends the exports at paths to exports, unless one is later than export or contradicts it.
+func addOtherExports(exports []genesis.OwnExport, paths []string, export *genesis.Export) ([]genesis.OwnExport, error) {
+	for _, path := range paths {
+		if export == nil {
+			return nil, errors.New("--other-export: the account list is a plain list, expected an export")
+		}
+		own, err := readOwnExport(path)
+		if err == nil {
+			err = export.CheckOwnExport(own)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--other-export: %w", err)
+		}
+		exports = append(exports, own)
+	}
+	return exports, nil
+}
+
+// setPredecessor makes document the successor of export, and returns a sentence on the weight that has exported.
+// An export that may omit final blocks needs acceptsRisk, and its seal is left out, since it would call their transfers expired.
+func setPredecessor(document *genesis.Document, export *genesis.Export, others []genesis.OwnExport, acceptsRisk bool) (string, error) {
+	document.PredecessorChainID, document.PredecessorCommit = export.ChainID, export.GetCommit()
+	weight, totalWeight, err := export.CheckRetiredWeight(others)
+	switch {
+	case err == nil:
+		document.PredecessorSealRoot = export.SealRoot
+		return fmt.Sprintf("Weight %d of %d signs no later block, so no final transfer is missing.", weight, totalWeight), nil
+	case acceptsRisk:
+		return "warning: the genesis may omit final transfers, and has no seal root: " + err.Error(), nil
+	}
+	return "", fmt.Errorf("%w\nAdd exports with `genesis register --export` or --other-export. "+
+		"Only if those homes are lost, pass --accept-risk to omit such blocks", err)
 }
 
 func checkNoDraft(export *genesis.Export) error {
@@ -95,7 +130,8 @@ func newBuildCommand() *cobra.Command {
 		Use: "build --chain NAME --accounts FILE --out DIR REGISTRATION...", Short: "Build a genesis from registrations and an account list", Args: cobra.MinimumNArgs(1),
 		Long: "Writes DIR/genesis.json and DIR/accounts.bin. Each build has another chain id. Validators are numbered in the order of the arguments.\n" +
 			"The account list is a CSV file with the columns address (of any network, or hex) and balance (digits only),\n" +
-			"or a file from bulrush export, whose totals are checked and which needs --commit-hash.",
+			"or a file from bulrush export, whose totals are checked and which needs --commit-hash.\n" +
+			"Unless governance has halted the exported chain, validators with a third of its weight must have exported too.",
 	}
 	chainName := addRequiredFlag(command, "chain", "the name of the new chain")
 	listPath := addRequiredFlag(command, "accounts", "the account list")
@@ -108,6 +144,8 @@ func newBuildCommand() *cobra.Command {
 	flags.BoolVar(&parameters.LockMinimumBalance, "lock-minimum-balance", parameters.LockMinimumBalance,
 		"keep the minimum balance in each account that a transfer creates")
 	commitHash := flags.String("commit-hash", "", "the commit hash of the highest export, as the operators agreed; required with an export")
+	otherExportPaths := flags.StringArray("other-export", nil, "the export of a validator whose registration names none; repeat it for each")
+	acceptsRisk := flags.Bool("accept-risk", false, "build although under a third of the weight has exported, so that final transfers may be missing")
 	allowsHeavyValidator := flags.Bool("allow-heavy-validator", false, "permit a third of the weight or more for one of four or more validators")
 	flags.Uint64Var(&parameters.TransferFee, "transfer-fee", parameters.TransferFee, "the fee of each transfer, which goes to the treasury")
 	flags.Uint32Var(&parameters.ExpiryWindowSeconds, "expiry-window-seconds", parameters.ExpiryWindowSeconds, "the period before its expiry in which a transfer can execute")
@@ -143,7 +181,10 @@ func newBuildCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		validators, err := genesis.LoadRegistrations(*chainName, registrationPaths, list.Export)
+		validators, exports, err := genesis.LoadRegistrationsWithExports(*chainName, registrationPaths, list.Export)
+		if err == nil {
+			exports, err = addOtherExports(exports, *otherExportPaths, list.Export)
+		}
 		if err != nil {
 			return err
 		}
@@ -151,9 +192,11 @@ func newBuildCommand() *cobra.Command {
 		path, output := filepath.Join(*directory, genesis.FileName), command.OutOrStdout()
 		document := genesis.New(*chainName, parameters, validators, genesis.AccountsSummary{})
 		document.Governance = governance
+		var weightReport string
 		if list.Export != nil {
-			document.PredecessorChainID, document.PredecessorCommit = list.Export.ChainID, list.Export.GetCommit()
-			document.PredecessorSealRoot = list.Export.SealRoot
+			if weightReport, err = setPredecessor(document, list.Export, exports, *acceptsRisk); err != nil {
+				return err
+			}
 		}
 		if heavy, isAvoidable, err := document.ListHeavyValidators(); err != nil {
 			return err
@@ -170,7 +213,7 @@ func newBuildCommand() *cobra.Command {
 			fmt.Fprintf(output, "warning: no key can spend from %d of the accounts, such as this one: %v\n",
 				unowned.Count, unowned.Example)
 		}
-		printAccountSource(output, list.Export)
+		printAccountSource(output, list.Export, weightReport)
 		return nil
 	}
 	return command
@@ -194,13 +237,14 @@ func checkExport(export *genesis.Export, expected string) error {
 	return nil
 }
 
-func printAccountSource(output io.Writer, export *genesis.Export) {
+func printAccountSource(output io.Writer, export *genesis.Export, weightReport string) {
 	if export == nil {
 		fmt.Fprintln(output, "\nThe accounts come from a plain list, which states no origin or totals to check.")
 		return
 	}
-	fmt.Fprintln(output, "\nThe accounts come from a complete export:")
+	fmt.Fprintln(output, "\nThe accounts come from an export:")
 	printExport(output, export)
+	fmt.Fprintln(output, weightReport)
 }
 
 func printExport(output io.Writer, export *genesis.Export) {
@@ -209,6 +253,9 @@ func printExport(output io.Writer, export *genesis.Export) {
 		export.Accounts.Count, export.Accounts.Supply)
 	if export.SealRoot != (chain.Hash{}) {
 		fmt.Fprintf(output, "seal root    %s\n", export.SealRoot)
+	}
+	if retirement := export.Retirement; retirement != (genesis.Retirement{}) {
+		fmt.Fprintf(output, "weight       %d of %d\n", retirement.Weight, retirement.TotalWeight)
 	}
 }
 

@@ -74,7 +74,9 @@ func TestExportedHomesNeverSignAgainAndAnOutdatedExportIsRefused(t *testing.T) {
 	w.runCommand("export --home first-0 --out draft.csv --draft")
 	w.requireFailure("no such file", "export --home first-0 --out absent/export.csv")
 	processes[0] = w.startNode("first-0")
-	w.waitForStatus(w.getURL(0), "voting", 0)
+	for index := range 4 {
+		w.waitForRole(index, "holder")
+	}
 	hashes := map[int]string{}
 	for index := range 4 {
 		if index == 1 {
@@ -91,8 +93,12 @@ func TestExportedHomesNeverSignAgainAndAnOutdatedExportIsRefused(t *testing.T) {
 	w.requireFailure("is a draft", build, "draft.csv", hashes[3])
 	w.requireFailure("but the export is of chain first", build, "export-0.csv", hashes[3])
 	w.requireFailure("is outdated", build, "export-0.csv", hashes[0])
-	w.runCommand(build, "export-3.csv", hashes[3])
-	requireMatch(t, w.runCommand("genesis validate second/genesis.json"), "exported commit hash +"+hashes[3])
+	highestIndex, _ := w.selectHighestExport(2, 3)
+	w.writeFile("alone.json", w.runCommand("genesis register --key 3.key --chain second --name a --address %s", w.getAddress(3, 0)))
+	w.requireFailure("weight 1 of 4 have exported", strings.Replace(build, "second.json", "alone.json", 1), fmt.Sprintf("export-%d.csv", highestIndex), hashes[highestIndex])
+	w.writeFile("other.json", w.runCommand("genesis register --key 2.key --chain second --name b --address %s --export export-2.csv", w.getAddress(2, 0)))
+	w.runCommand(build+" other.json", fmt.Sprintf("export-%d.csv", highestIndex), hashes[highestIndex])
+	requireMatch(t, w.runCommand("genesis validate second/genesis.json"), "exported commit hash +"+hashes[highestIndex])
 
 	// Neither a reboot, nor a removal of the data, nor an override ends the retirement.
 	testutil.RequireNoError(t, os.RemoveAll(w.getPath("first-0/data")))

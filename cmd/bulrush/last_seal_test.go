@@ -47,15 +47,20 @@ func TestPaymentsOfAnExportedChainAreResolvedWithItsLastSeal(t *testing.T) {
 
 	const resolve = "resolve %s --seal %s --genesis %s/genesis.json"
 	for name, expected := range map[string]string{
-		"pending.json": "expired: the chain was exported", "scheduled.json": "expired: the chain was exported", "paid.json": "unknown: ordered",
+		"pending.json": "expired: the chain was exported", "scheduled.json": "expired: the chain was exported",
 		"earlier.json": "unknown: pruned", "foreign.json": "but the seal is for chain", "absent.json": "is missing or empty",
 		"edited.json": "the stored transfer is damaged",
 	} {
 		w.requireFailure(expected, resolve, name, "export.csv.seal", "second")
 	}
+	requireMatch(t, w.runCommand(resolve, "paid.json", "export.csv.seal", "second"), "final in the export: applied at height")
 	seal, err := os.ReadFile(w.getPath("export.csv.seal"))
 	testutil.RequireNoError(t, err)
-	w.writeFile("omitting.seal", string(seal[:len(seal)-transfer.KeySize]))
+	// Without its blocks, a seal has the format of an earlier release.
+	keyOffset := len(seal) - transfer.KeySize
+	w.writeFile("keys.seal", "bulrush seal 1\n"+string(seal[len("bulrush seal 2\n"):][:len(client.Hash{})+transfer.KeySize])+string(seal[keyOffset:]))
+	w.requireFailure("unknown: ordered", resolve, "paid.json", "keys.seal", "second")
+	w.writeFile("omitting.seal", string(seal[:keyOffset]))
 	w.requireFailure("damaged or belongs to another export", resolve, "paid.json", "omitting.seal", "second")
 	w.requireFailure("not the seal of an export", resolve, "paid.json", "export.csv", "second")
 	w.requireFailure("has no predecessor_seal_root", resolve, "pending.json", "export.csv.seal", "first")

@@ -123,6 +123,9 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 	// After two fees, the payer is left below the minimum balance.
 	w.requireTransfer(w.getURL(0), "payer.key", payee, initialBalance-5003)
 	w.waitForBalance(w.getURL(1), payer, 1)
+	for index := range 4 {
+		w.waitForRole(index, "holder")
+	}
 	for _, index := range []int{2, 3} {
 		w.killProcess(processes[index])
 		testutil.RequireNoError(t, os.RemoveAll(w.getPath(getHome("first", index))))
@@ -147,7 +150,8 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 	}
 
 	stated := regexp.MustCompile(`height=(\d+) commit_hash=(\w+)`).FindStringSubmatch(origin)
-	w.launchNetwork("second", "export-0.csv --commit-hash "+stated[2], 0, 1, 4, 5)
+	_, accountList := w.selectHighestExport(0, 1)
+	w.launchNetwork("second", accountList, 0, 1, 4, 5)
 	w.waitForBalance(w.getURL(4), payee, initialBalance-3)
 	// A rerun of a payment of the exported chain must not pay again.
 	w.requireFailure("chain", pay, w.getURL(5), payee, testTimeout)
@@ -157,10 +161,10 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 	w.writeFile("third.json", w.runCommand("genesis register --key 0.key --chain third --name a --address %s", w.getAddress(0, 0)))
 	const build = "genesis build --chain third --out third third.json --accounts "
 	w.writeFile("cut.csv", string(exports[0][:len(exports[0])-2]))
-	w.requireFailure("export is truncated", build+"cut.csv --commit-hash %s", stated[2])
+	w.requireFailure("export is truncated", build+"cut.csv --commit-hash %s --accept-risk", stated[2])
 	w.requireFailure("an export needs --commit-hash", build+"export-0.csv")
 	w.requireFailure("export is of chain first at height", build+"export-0.csv --commit-hash %064d", 1)
-	output := w.runCommand(build+"export-0.csv --commit-hash %s", stated[2])
+	output := w.runCommand(build+"export-0.csv --commit-hash %s --accept-risk", stated[2])
 	if !strings.Contains(output, fmt.Sprintf("height       %s\ncommit hash  %s\n", stated[1], stated[2])) {
 		t.Errorf("the build does not print the origin %q:\n%s", origin, output)
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 )
 
-// reasonOrdered reports a transfer that the exported chain has ordered. A seal does not hold its outcome.
+// reasonOrdered reports a transfer that the exported chain has ordered before the blocks of its seal.
 const reasonOrdered client.Reason = "ordered"
 
 const oldNodeAdvice = "run `bulrush resolve` with the --genesis and a --node of the exported chain"
@@ -30,8 +30,17 @@ func (i *invocation) resolveWithLastSeal(path, sealPath string) error {
 	case record.ChainID != seal.ChainID:
 		return fmt.Errorf("%s is for chain %s, but the seal is for chain %s", path, record.ChainID, seal.ChainID)
 	}
-	result := client.Result{ID: record.Transfer.ComputeID(seal.ChainID), Transfer: record.Transfer, Status: client.StatusUnknown}
-	switch isCovered, isOrdered := seal.LookupTransfer(record.Transfer.ExpiresAt, result.ID); {
+	result := resolveTransferWithSeal(seal, record.Transfer)
+	return i.printResult(result, buildTransferOutput(&client.Network{ChainID: seal.ChainID}, result))
+}
+
+// resolveTransferWithSeal returns the result of a transfer of the seal's chain. It has no threshold, time or fee.
+func resolveTransferWithSeal(seal *proof.LastSeal, signed client.Transfer) client.Result {
+	result := client.Result{ID: signed.ComputeID(seal.ChainID), Transfer: signed, Status: client.StatusUnknown}
+	block, index := seal.FindOutcome(result.ID)
+	switch isCovered, isOrdered := seal.LookupTransfer(signed.ExpiresAt, result.ID); {
+	case block != nil:
+		result.Status, result.Outcome, result.Height, result.Index = client.StatusFinal, block.Outcomes[index], block.Commit.Height, uint32(index)
 	case !isCovered:
 		result.Reason, result.Err = client.ReasonPruned, errors.New("a block before the export has sealed the transfer; "+oldNodeAdvice)
 	case isOrdered:
@@ -39,7 +48,7 @@ func (i *invocation) resolveWithLastSeal(path, sealPath string) error {
 	default:
 		result.Status = client.StatusExpired
 	}
-	return i.printResult(result, buildTransferOutput(&client.Network{ChainID: seal.ChainID}, result))
+	return result
 }
 
 // loadLastSeal reads the seal file at path, which the trusted genesis must cover.
@@ -53,14 +62,14 @@ func (i *invocation) loadLastSeal(path string) (*proof.LastSeal, error) {
 		return nil, err
 	}
 	if document.PredecessorSealRoot == (client.Hash{}) {
-		return nil, fmt.Errorf("%s has no predecessor_seal_root, expected the genesis that was built from the export", genesisPath)
+		return nil, fmt.Errorf("%s has no predecessor_seal_root, expected a genesis that was built from the export without --accept-risk", genesisPath)
 	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("--seal: %w", err)
 	}
 	defer file.Close()
-	seal, err := proof.ReadLastSeal(file, document.PredecessorSealRoot)
+	seal, err := proof.ReadLastSeal(file, document.PredecessorSealRoot, document.PredecessorCommit.Hash)
 	if err != nil {
 		return nil, fmt.Errorf("--seal %s: %w", path, err)
 	}

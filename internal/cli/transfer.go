@@ -83,6 +83,9 @@ func (o *resultOutput) formatText() string {
 	switch o.Status {
 	case client.StatusFinal:
 		text = fmt.Sprintf("final at %d%%: %s at height %d, index %d\n", o.ThresholdPercent, o.Outcome, o.Height, o.Index)
+		if o.ThresholdPercent == 0 {
+			text = fmt.Sprintf("final in the export: %s at height %d, index %d\n", o.Outcome, o.Height, o.Index)
+		}
 	case client.StatusExpired:
 		text = fmt.Sprintf("expired at %d%%: the transfer was not ordered and never will be\n", o.ThresholdPercent)
 		if o.ThresholdPercent == 0 {

@@ -15,8 +15,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node/home"
-	"github.com/bulrush-network/bulrush/internal/payments/proof"
-	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
@@ -29,9 +27,9 @@ import (
 // SealFileSuffix follows the path of an export in the path of its last seal.
 const SealFileSuffix = ".seal"
 
-// ExportAccounts writes the balances after the last executed block of a stopped
-// node to a new CSV file. It needs no peer, so it works on a halted network.
-// Unless isDraft is set, it retires the home before the file exists.
+// ExportAccounts writes the balances of a stopped node to a new CSV file. It needs no peer, so it works on a halted network.
+// A draft has the blocks that the node knows to be final. Any other export also has those
+// that its validator can have helped to make final elsewhere, and retires the home before the file exists.
 func ExportAccounts(homeDirectory, outputPath string, isDraft bool) (summary genesis.Export, err error) {
 	if _, err := os.Stat(outputPath); !errors.Is(err, fs.ErrNotExist) {
 		return summary, errors.Join(err, fmt.Errorf("%s already exists", outputPath))
@@ -52,70 +50,91 @@ func ExportAccounts(homeDirectory, outputPath string, isDraft bool) (summary gen
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, state.Close()) }()
-	if err := recoverFinalBlocks(state, logger); err != nil {
+	end, err := recoverFinalBlocks(state, logger, isDraft)
+	if err != nil {
 		return summary, err
 	}
-	accounts, err := genesis.SummarizeAccounts(state.ledger.StreamAccounts())
+	exported, err := executeSupportedBlocks(state, end.Blocks)
+	if err != nil {
+		return summary, err
+	}
+	defer func() { err = errors.Join(err, exported.Close()) }()
+	accounts, err := genesis.SummarizeAccounts(exported.ledger.StreamAccounts())
 	if err != nil {
 		return summary, err
 	}
 	if expected := opened.Genesis.Accounts.Supply; accounts.Supply != expected {
 		return summary, fmt.Errorf("the balances sum to %d, but the genesis supply is %d", accounts.Supply, expected)
 	}
-	commit := state.ledger.GetLastCommit()
+	commit, chainID := exported.ledger.GetLastCommit(), opened.Network.ChainID
 	summary = genesis.Export{
-		ChainName: opened.Genesis.ChainName, ChainID: opened.Network.ChainID,
+		ChainName: opened.Genesis.ChainName, ChainID: chainID,
 		Height: commit.Height, CommitHash: commit.ComputeHash(), Accounts: accounts, IsDraft: isDraft,
+	}
+	if !isDraft {
+		summary.Retirement = genesis.Retirement{ChainID: chainID, Key: opened.Key.GetPublicKey(), Era: end.Era, Weight: end.Weight, TotalWeight: end.TotalWeight}
+		summary.LeaseEra, summary.FinalHeight = end.LeaseEra, exported.store.GetLastCommit().Height
+		summary.SetAncestors(exported.listAncestors())
 	}
 	// A draft has no seal, because its chain can still order transfers.
 	if commit.IsExtended && !isDraft {
-		if summary.SealRoot, err = writeLastSeal(outputPath+SealFileSuffix, state); err != nil {
+		if summary.SealRoot, err = exported.writeLastSeal(outputPath+SealFileSuffix, chainID); err != nil {
 			return summary, err
 		}
 	}
 	return summary, fileio.WriteAtomically(outputPath, func(writer io.Writer) error {
-		if err := genesis.WriteExport(writer, &summary, state.ledger.StreamAccounts()); err != nil || isDraft {
+		if err := genesis.WriteExport(writer, &summary, exported.ledger.StreamAccounts()); err != nil || isDraft {
 			return err
 		}
 		return opened.RetireSigning()
 	})
 }
 
-// writeLastSeal seals all remaining expiry times of the exported chain, and returns the root.
-func writeLastSeal(path string, state *chainState) (chain.Hash, error) {
-	keys, err := state.ledger.ListUnsealedKeys()
-	if err != nil {
-		return chain.Hash{}, err
-	}
-	seal := proof.BuildLastSeal(state.home.Network.ChainID, transfer.GetSealEnd(new(state.ledger.GetLastCommit())), keys)
-	return seal.GetRoot(), fileio.WriteAtomically(path, seal.WriteFile)
-}
-
 // recoverFinalBlocks executes the stored blocks, and then the final blocks that
 // only the write-ahead log holds after a crash. The replica is never advanced, so it signs nothing.
-// It fails if the log or the store shows a final block that the node can no longer execute.
-func recoverFinalBlocks(state *chainState, logger *slog.Logger) error {
+// It fails if the home shows a final block that the node can no longer execute. The result is empty if isDraft is set.
+func recoverFinalBlocks(state *chainState, logger *slog.Logger, isDraft bool) (end *replica.ChainEnd, err error) {
 	store, err := state.openStore(state.ledger, blockstore.Config{Logger: logger})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := checkLog(state.home, store.GetLastCommit().Height); err != nil {
-		return errors.Join(err, checkKnownHeight(state.home, store))
+		return nil, errors.Join(err, checkKnownHeight(state.home, store))
 	}
 	recovered, err := replica.Open(state.buildReplicaConfig(store, executorOnly{Executor: state.ledger}, offlineTransport{}, slog.New(slog.DiscardHandler)), 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	executedHeight, finalHeight := store.GetLastCommit().Height, recovered.GetLoggedFinalHeight()
-	if executedHeight < finalHeight {
-		err = fmt.Errorf("the node had finalized height %d, but its accounts and blocks now end at height %d; "+
+	defer func() { err = errors.Join(err, recovered.Close()) }()
+	if err := cmp.Or(checkKnownHeight(state.home, store), checkRecoveredHeight(recovered, store)); err != nil || isDraft {
+		return new(replica.ChainEnd), err
+	}
+	if end, err = recovered.FindChainEnd(); err != nil {
+		return nil, fmt.Errorf("%w; export from another node", err)
+	}
+	if end.HasLostHeights && !state.home.IsSigningStateDiscarded() {
+		return nil, fmt.Errorf("the home has lost data or is a copy, and has not caught up since, so it may lack final blocks above height %d; "+
+			"export from another node, or run `bulrush discard-signing-state` first to omit them. "+
+			"If a validator's home was only moved, run `bulrush confirm-moved-home` instead", store.GetLastCommit().Height)
+	}
+	return end, nil
+}
+
+// checkRecoveredHeight fails if the log or the epochs show a final block above the last commit of store, or if that commit is unproven.
+func checkRecoveredHeight(recovered *replica.Replica, store *blockstore.Store) error {
+	switch executedHeight := store.GetLastCommit().Height; {
+	case executedHeight < recovered.GetLoggedFinalHeight():
+		return fmt.Errorf("the node had finalized height %d, but its accounts and blocks now end at height %d; "+
 			"export from another node, or run `bulrush discard-signing-state` first to omit those final blocks",
-			finalHeight, executedHeight)
-	} else if store.GetAnchoredHeight() < executedHeight {
-		err = fmt.Errorf("the accounts end at block %d, which an earlier release stored and no certificate proves; "+
+			recovered.GetLoggedFinalHeight(), executedHeight)
+	case executedHeight < recovered.GetCheckpointHeight():
+		return fmt.Errorf("the home holds the certificate of height %d, but its accounts and blocks now end at height %d; "+
+			"export from another node, or start this one so that it fetches the missing blocks", recovered.GetCheckpointHeight(), executedHeight)
+	case store.GetAnchoredHeight() < executedHeight:
+		return fmt.Errorf("the accounts end at block %d, which an earlier release stored and no certificate proves; "+
 			"export from another node, or start this one so that it fetches the proof", executedHeight)
 	}
-	return errors.Join(cmp.Or(checkKnownHeight(state.home, store), err), recovered.Close())
+	return nil
 }
 
 // checkKnownHeight fails if store shows a final or imported block above its last commit.

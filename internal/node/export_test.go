@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node/home"
@@ -25,10 +26,9 @@ func (n *testNode) readStoredHeight(t *testing.T) chain.Height {
 	return store.GetLastCommit().Height
 }
 
-// A power loss may leave a reported block in the write-ahead log only, but no block of an earlier era.
-// So the transfer follows the grant of the lease, which is the last reason for the era to end.
-func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
-	t.Parallel()
+// createHomeWithUnsyncedTransfer returns a stopped validator whose store has lost the block of a final transfer.
+// A power loss cannot take a block of an earlier era, so the transfer follows the grant of the lease, which ends one.
+func createHomeWithUnsyncedTransfer(t *testing.T) (*testNode, client.Result) {
 	parameters := chain.GetDefaultParameters()
 	parameters.EraRounds = 2048
 	only := createNodesWithParameters(t, []chain.Weight{1}, parameters)[0]
@@ -44,6 +44,13 @@ func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
 	if storedHeight := only.readStoredHeight(t); storedHeight >= result.Height {
 		t.Fatalf("the store ends at height %d, expected it to lack block %d", storedHeight, result.Height)
 	}
+	return only, result
+}
+
+// A power loss may leave a reported block in the write-ahead log only.
+func TestExportIncludesBlocksThatOnlyTheLogHolds(t *testing.T) {
+	t.Parallel()
+	only, result := createHomeWithUnsyncedTransfer(t)
 	summary, err := ExportAccounts(only.directory, filepath.Join(t.TempDir(), "accounts.csv"), true)
 	if err != nil || summary.Height < result.Height || summary.Accounts.Count != 3 {
 		t.Errorf("export has height %d, %d accounts and error %v, expected the payer, the treasury and the account created at height %d", summary.Height, summary.Accounts.Count, err, result.Height)

@@ -15,7 +15,8 @@ import (
 // An export is an account list whose first line is a comment with its origin and totals. The
 // line has no CSV separator or quote, so a spreadsheet keeps it in one cell.
 const (
-	exportVersion    = 1
+	// Version 1 has no Retirement.
+	exportVersion    = 2
 	exportLineFormat = "# bulrush export version=%d chain=%s chain_id=%x height=%d commit_hash=%x " +
 		"accounts=%d supply=%d accounts_sha256=%x"
 	exportChecksumSize = 4
@@ -38,6 +39,15 @@ type Export struct {
 	SealRoot chain.Hash
 	// IsDraft is set if the exported home may sign again, so that its chain can grow beyond Height.
 	IsDraft bool
+
+	// Retirement and the fields after it are zero in a draft, and in the export of an earlier release.
+	Retirement Retirement
+	// LeaseEra is the first era with the validators and leases that follow Height.
+	LeaseEra chain.Era
+	// FinalHeight is the last block that the home knows to be final. Another node may have reported those up to Height.
+	FinalHeight chain.Height
+	// Ancestors is the result of SetAncestors.
+	Ancestors string
 }
 
 // ExportedCommit identifies the last block of an export.
@@ -56,8 +66,12 @@ func (e *Export) GetCommit() ExportedCommit {
 }
 
 func (e *Export) formatLine() string {
-	line := fmt.Sprintf(exportLineFormat, exportVersion, e.ChainName, e.ChainID[:], e.Height,
-		e.CommitHash[:], e.Accounts.Count, e.Accounts.Supply, e.Accounts.SHA256[:])
+	version, retirement := 1, ""
+	if e.Retirement != (Retirement{}) {
+		version, retirement = exportVersion, e.formatRetirement()
+	}
+	line := fmt.Sprintf(exportLineFormat, version, e.ChainName, e.ChainID[:], e.Height,
+		e.CommitHash[:], e.Accounts.Count, e.Accounts.Supply, e.Accounts.SHA256[:]) + retirement
 	if e.SealRoot != (chain.Hash{}) {
 		line += sealField + e.SealRoot.String()
 	}
@@ -80,8 +94,8 @@ func findExport(prefix string) (*Export, error) {
 	var chainID, commitHash, accountsHash []byte
 	fieldCount, err := fmt.Sscanf(line, exportLineFormat, &version, &export.ChainName, &chainID,
 		&export.Height, &commitHash, &export.Accounts.Count, &export.Accounts.Supply, &accountsHash)
-	if fieldCount > 0 && version != exportVersion {
-		return nil, fmt.Errorf("the export has version %d, but this build reads version %d",
+	if fieldCount > 0 && (version < 1 || version > exportVersion) {
+		return nil, fmt.Errorf("the export has version %d, but this build reads versions 1 to %d",
 			version, exportVersion)
 	}
 	if _, rest, found := strings.Cut(line, sealField); found {
@@ -91,6 +105,9 @@ func findExport(prefix string) (*Export, error) {
 	copy(export.ChainID[:], chainID)
 	copy(export.CommitHash[:], commitHash)
 	copy(export.Accounts.SHA256[:], accountsHash)
+	if offset := strings.Index(line, " key="); offset >= 0 {
+		err = errors.Join(err, export.parseRetirement(line[offset:]))
+	}
 	if err != nil || export.formatLine() != line || ValidateName(export.ChainName) != nil {
 		return nil, fmt.Errorf("the line %.30q... is damaged or was edited; copy the export again", line)
 	}

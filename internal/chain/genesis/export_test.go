@@ -21,7 +21,11 @@ var exportedAccounts = append([]Account{{Balance: 77}}, testAccounts...)
 func writeTestExport(tb testing.TB) (*Export, string) {
 	summary, err := SummarizeAccounts(StreamAccounts(exportedAccounts))
 	testutil.RequireNoError(tb, err)
-	export := &Export{"old-chain", chain.Hash{1}, 4938, chain.Hash{2}, summary, chain.Hash{9}, false}
+	export := &Export{
+		ChainName: "old-chain", ChainID: chain.Hash{1}, Height: 4938, CommitHash: chain.Hash{2}, Accounts: summary, SealRoot: chain.Hash{9},
+		Retirement: Retirement{ChainID: chain.Hash{1}, Key: chain.PublicKey{1}, Era: 20, Weight: 1, TotalWeight: 4}, LeaseEra: 18, FinalHeight: 4935,
+	}
+	export.SetAncestors([]chain.Hash{{36}, {37}})
 	var text strings.Builder
 	testutil.RequireNoError(tb, WriteExport(&text, export, StreamAccounts(exportedAccounts)))
 	return export, text.String()
@@ -104,7 +108,7 @@ func TestRegistrationRefusesAnEarlierOrContradictingExport(t *testing.T) {
 	export, _ := writeTestExport(t)
 	path := filepath.Join(t.TempDir(), "registration.json")
 	loadRegistration := func(own ExportedCommit, used *Export) error {
-		registration, err := SignRegistration(keys.FromSeed([32]byte{}), "test", listTestValidators()[0], own)
+		registration, err := SignRegistration(keys.FromSeed([32]byte{}), "test", listTestValidators()[0], OwnExport{Commit: own})
 		testutil.RequireNoError(t, errors.Join(err, fileio.WriteJSON(path, registration)))
 		_, err = LoadRegistrations("test", []string{path}, used)
 		return err

@@ -167,7 +167,7 @@ func TestFailedBuildLeavesNoFile(t *testing.T) {
 }
 
 func encodeTestRegistration(t testing.TB) []byte {
-	registration, signError := SignRegistration(keys.FromSeed([32]byte{}), "test", listTestValidators()[0], ExportedCommit{})
+	registration, signError := SignRegistration(keys.FromSeed([32]byte{}), "test", listTestValidators()[0], OwnExport{})
 	encoded, err := json.Marshal(registration)
 	if err = errors.Join(signError, err); err != nil {
 		t.Fatal(err)

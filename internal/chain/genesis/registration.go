@@ -19,14 +19,19 @@ type Registration struct {
 	ChainName     string    `json:"chain_name"`
 	Validator     Validator `json:"validator"`
 	// Export is the last commit of the operator's own export of the chain that the new one replaces, or zero.
-	Export    ExportedCommit  `json:"export,omitzero"`
-	Signature chain.Signature `json:"signature"`
+	Export ExportedCommit `json:"export,omitzero"`
+	// Retirement is that of the same export. It is zero in a registration of an earlier release.
+	Retirement Retirement      `json:"retirement,omitzero"`
+	Signature  chain.Signature `json:"signature"`
 }
 
-// SignRegistration returns a valid registration of key. It ignores validator.Key.
-func SignRegistration(key *keys.PrivateKey, chainName string, validator Validator, export ExportedCommit) (*Registration, error) {
+// retirementTag precedes the Retirement in the signed content. It differs from operatorKeyTag.
+const retirementTag = 0x80
+
+// SignRegistration returns a valid registration of key. It ignores validator.Key and own.Name. own may be zero.
+func SignRegistration(key *keys.PrivateKey, chainName string, validator Validator, own OwnExport) (*Registration, error) {
 	validator.Key = key.GetPublicKey()
-	registration := &Registration{FormatVersion: FormatVersion, ChainName: chainName, Validator: validator, Export: export}
+	registration := &Registration{FormatVersion: FormatVersion, ChainName: chainName, Validator: validator, Export: own.Commit, Retirement: own.Retirement}
 	registration.Signature = key.Sign(registration.buildSigningMessage())
 	return registration, registration.verifyRegistration()
 }
@@ -43,30 +48,42 @@ func ParseRegistration(encoded []byte) (*Registration, error) {
 // LoadRegistrations returns the validators that the files at paths register for chainName, in that order.
 // It fails if one names an export that is later than export, or contradicts it. export is nil for a plain account list.
 func LoadRegistrations(chainName string, paths []string, export *Export) ([]Validator, error) {
-	var validators []Validator
+	validators, _, err := LoadRegistrationsWithExports(chainName, paths, export)
+	return validators, err
+}
+
+// LoadRegistrationsWithExports is LoadRegistrations, and also returns the exports that the files name.
+func LoadRegistrationsWithExports(chainName string, paths []string, export *Export) (validators []Validator, exports []OwnExport, _ error) {
 	pathByKey := map[chain.PublicKey]string{}
 	for _, path := range paths {
 		encoded, err := fileio.ReadText(path, maxJSONSize)
 		if err != nil {
-			return nil, fmt.Errorf("read registration: %w", err)
+			return nil, nil, fmt.Errorf("read registration: %w", err)
 		}
 		registration, err := ParseRegistration(encoded)
 		if err != nil {
-			return nil, fmt.Errorf("registration %s: %w", path, err)
+			return nil, nil, fmt.Errorf("registration %s: %w", path, err)
 		}
 		if registration.ChainName != chainName {
-			return nil, fmt.Errorf("registration %s is for chain %q, expected %q", path, registration.ChainName, chainName)
+			return nil, nil, fmt.Errorf("registration %s is for chain %q, expected %q", path, registration.ChainName, chainName)
 		}
 		if err := registration.checkExport(export); err != nil {
-			return nil, fmt.Errorf("registration %s: %w", path, err)
+			return nil, nil, fmt.Errorf("registration %s: %w", path, err)
 		}
 		if firstPath, found := pathByKey[registration.Validator.Key]; found {
-			return nil, fmt.Errorf("registrations %s and %s have the same key %s", firstPath, path, registration.Validator.Key)
+			return nil, nil, fmt.Errorf("registrations %s and %s have the same key %s", firstPath, path, registration.Validator.Key)
 		}
 		pathByKey[registration.Validator.Key] = path
 		validators = append(validators, registration.Validator)
+		if registration.Export != (ExportedCommit{}) {
+			exports = append(exports, registration.getOwnExport())
+		}
 	}
-	return validators, nil
+	return validators, exports, nil
+}
+
+func (r *Registration) getOwnExport() OwnExport {
+	return OwnExport{r.Validator.Name, r.Export, r.Retirement}
 }
 
 func (r *Registration) checkExport(export *Export) error {
@@ -76,13 +93,8 @@ func (r *Registration) checkExport(export *Export) error {
 	case export == nil:
 		return fmt.Errorf("%s has exported height %d, but the account list is a plain list; use an export, or a registration without one",
 			r.Validator.Name, own.Height)
-	case own.Height > export.Height:
-		return fmt.Errorf("%s has exported height %d, so the export of height %d is outdated; use the highest export",
-			r.Validator.Name, own.Height, export.Height)
-	case own.Height == export.Height && own.Hash != export.CommitHash:
-		return fmt.Errorf("%s has exported height %d with commit hash %s, but the export has %s", r.Validator.Name, own.Height, own.Hash, export.CommitHash)
 	}
-	return nil
+	return export.CheckOwnExport(r.getOwnExport())
 }
 
 func (r *Registration) buildSigningMessage() []byte {
@@ -93,6 +105,9 @@ func (r *Registration) buildSigningMessage() []byte {
 	}
 	if r.Validator.OperatorKey != (chain.PublicKey{}) {
 		content = append(append(content, operatorKeyTag), r.Validator.OperatorKey[:]...)
+	}
+	if r.Retirement != (Retirement{}) {
+		content = r.Retirement.appendEncoding(append(content, retirementTag))
 	}
 	return chain.BuildSigningMessage(chain.DomainRegistration, chain.HashParts(chain.DomainRegistration, content))
 }

@@ -1,0 +1,140 @@
+package genesis
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+)
+
+const (
+	retirementFormat = " key=%x era=%d weight=%d total_weight=%d lease_era=%d final_height=%d ancestors=%s"
+	// An export names up to maxAncestorCount commits by the first ancestorPrefixSize bytes of their hashes.
+	maxAncestorCount, ancestorPrefixSize = 64, 8
+	noAncestors                          = "none"
+)
+
+// Retirement states that Weight, of TotalWeight, is in no proof of a block beyond an export, as long as
+// the leases of Era last. Its Weight is 0 unless the exported home owns its key's lease, and TotalWeight after a halt.
+type Retirement struct {
+	ChainID     chain.Hash      `json:"chain_id"`
+	Key         chain.PublicKey `json:"key"`
+	Era         chain.Era       `json:"era"`
+	Weight      chain.Weight    `json:"weight"`
+	TotalWeight chain.Weight    `json:"total_weight"`
+}
+
+func (r Retirement) appendEncoding(buffer []byte) []byte {
+	buffer = append(append(buffer, r.ChainID[:]...), r.Key[:]...)
+	for _, value := range []uint64{uint64(r.Era), uint64(r.Weight), uint64(r.TotalWeight)} {
+		buffer = binary.BigEndian.AppendUint64(buffer, value)
+	}
+	return buffer
+}
+
+// OwnExport is what one operator states about its export.
+type OwnExport struct {
+	// Name identifies the operator or the file in errors.
+	Name       string
+	Commit     ExportedCommit
+	Retirement Retirement
+}
+
+// GetOwnExport returns what e states about its home.
+func (e *Export) GetOwnExport(name string) OwnExport {
+	return OwnExport{name, e.GetCommit(), e.Retirement}
+}
+
+// SetAncestors takes the hashes of the commits above FinalHeight and below Height, oldest first.
+func (e *Export) SetAncestors(hashes []chain.Hash) {
+	var prefixes []byte
+	for _, hash := range hashes[max(0, len(hashes)-maxAncestorCount):] {
+		prefixes = append(prefixes, hash[:ancestorPrefixSize]...)
+	}
+	e.Ancestors = hex.EncodeToString(prefixes)
+}
+
+// coversCommit reports whether e has every block that can be final among commit and its ancestors.
+func (e *Export) coversCommit(commit ExportedCommit) bool {
+	if commit.Height >= e.Height {
+		return commit == e.GetCommit()
+	}
+	const size = 2 * ancestorPrefixSize
+	depth := e.Height - commit.Height
+	return commit.Height <= e.FinalHeight || (depth <= chain.Height(len(e.Ancestors)/size) &&
+		strings.HasPrefix(e.Ancestors[len(e.Ancestors)-int(depth)*size:], hex.EncodeToString(commit.Hash[:ancestorPrefixSize])))
+}
+
+// CheckOwnExport fails if own is later than e, or contradicts it.
+func (e *Export) CheckOwnExport(own OwnExport) error {
+	switch commit := own.Commit; {
+	case own.Retirement != Retirement{} && own.Retirement.ChainID != e.ChainID:
+		return fmt.Errorf("%s has exported chain %s, but the export is of chain %s", own.Name, own.Retirement.ChainID, e.ChainID)
+	case commit.Height > e.Height:
+		return fmt.Errorf("%s has exported height %d, so the export of height %d is outdated; use the highest export", own.Name, commit.Height, e.Height)
+	case commit.Height == e.Height && commit.Hash != e.CommitHash:
+		return fmt.Errorf("%s has exported height %d with commit hash %s, but the export has %s", own.Name, commit.Height, commit.Hash, e.CommitHash)
+	}
+	return nil
+}
+
+// CheckRetiredWeight fails unless the homes of e and others keep every quorum from a block beyond e, in the past and
+// in the future. A stalled chain moves no lease, so their standbys and copies cannot sign either.
+// Each of others has passed CheckOwnExport.
+func (e *Export) CheckRetiredWeight(others []OwnExport) (weight, totalWeight chain.Weight, err error) {
+	if e.Retirement == (Retirement{}) {
+		return 0, 0, fmt.Errorf("an earlier release wrote the export, so it may omit final blocks above height %d; export its home again", e.Height)
+	}
+	totalWeight = e.Retirement.TotalWeight
+	weights, causes := map[chain.PublicKey]chain.Weight{}, ""
+	for _, own := range append([]OwnExport{e.GetOwnExport("the export")}, others...) {
+		var cause string
+		switch retirement := own.Retirement; {
+		case retirement == Retirement{}:
+			cause = "an earlier release wrote it; export that home again"
+		case retirement.Weight == 0:
+			cause = "its home has no signing lease"
+		case retirement.Era < e.LeaseEra || retirement.TotalWeight != totalWeight:
+			cause = fmt.Sprintf("it is of era %d, and leases or validators changed in era %d; let that home catch up, and export it again", retirement.Era, e.LeaseEra)
+		case !e.coversCommit(own.Commit):
+			cause = fmt.Sprintf("its block %d is on another branch", own.Commit.Height)
+		default:
+			weights[retirement.Key] = max(weights[retirement.Key], min(retirement.Weight, totalWeight))
+			continue
+		}
+		causes += fmt.Sprintf("\n%s does not count: %s", own.Name, cause)
+	}
+	for _, keyWeight := range weights {
+		weight = min(weight+keyWeight, totalWeight)
+	}
+	if weight == 0 || 3*weight < totalWeight {
+		err = fmt.Errorf("validators of weight %d of %d have exported, expected at least a third, so the others may finalize blocks above height %d%s",
+			weight, totalWeight, e.Height, causes)
+	}
+	return weight, totalWeight, err
+}
+
+func (e *Export) formatRetirement() string {
+	ancestors, retirement := e.Ancestors, &e.Retirement
+	if ancestors == "" {
+		ancestors = noAncestors
+	}
+	return fmt.Sprintf(retirementFormat, retirement.Key[:], retirement.Era, retirement.Weight, retirement.TotalWeight, e.LeaseEra, e.FinalHeight, ancestors)
+}
+
+// parseRetirement reads the result of formatRetirement at the start of text.
+func (e *Export) parseRetirement(text string) error {
+	var key []byte
+	retirement := &e.Retirement
+	_, err := fmt.Sscanf(text, retirementFormat, &key, &retirement.Era, &retirement.Weight, &retirement.TotalWeight, &e.LeaseEra, &e.FinalHeight, &e.Ancestors)
+	if retirement.ChainID = e.ChainID; e.Ancestors == noAncestors {
+		e.Ancestors = ""
+	}
+	copy(retirement.Key[:], key)
+	if err == nil && retirement.TotalWeight > chain.MaxTotalWeight {
+		err = fmt.Errorf("total_weight is %d, expected at most %d", retirement.TotalWeight, chain.MaxTotalWeight)
+	}
+	return err
+}

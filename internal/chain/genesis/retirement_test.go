@@ -1,0 +1,66 @@
+package genesis
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestExportNeedsAThirdOfTheWeightOnItsBranch(t *testing.T) {
+	export, _ := writeTestExport(t)
+	for _, testCase := range []struct {
+		edit          func(*OwnExport)
+		expectedError string
+	}{
+		{func(*OwnExport) {}, ""},
+		{func(own *OwnExport) { own.Commit = ExportedCommit{4937, chain.Hash{37}} }, ""},
+		{func(own *OwnExport) { own.Commit = ExportedCommit{4936, chain.Hash{36}} }, ""},
+		{func(own *OwnExport) { own.Commit, own.Retirement.Era = ExportedCommit{4935, chain.Hash{7}}, 18 }, ""},
+		{func(own *OwnExport) { own.Commit = ExportedCommit{4936, chain.Hash{37}} }, "another branch"},
+		{func(own *OwnExport) { own.Retirement.Era = 17 }, "changed in era 18"},
+		{func(own *OwnExport) { own.Retirement.Weight = 0 }, "no signing lease"},
+		{func(own *OwnExport) { own.Retirement = Retirement{} }, "earlier release"},
+		{func(own *OwnExport) { own.Retirement.Key = export.Retirement.Key }, "weight 1 of 4"},
+	} {
+		own := export.GetOwnExport("second")
+		own.Retirement.Key[0]++
+		testCase.edit(&own)
+		testutil.RequireNoError(t, export.CheckOwnExport(own))
+		if _, _, err := export.CheckRetiredWeight([]OwnExport{own, own}); testCase.expectedError == "" {
+			testutil.RequireNoError(t, err)
+		} else {
+			testutil.CheckErrorContains(t, err, testCase.expectedError)
+		}
+	}
+	foreign := export.GetOwnExport("foreign")
+	foreign.Retirement.ChainID[0]++
+	testutil.CheckErrorContains(t, export.CheckOwnExport(foreign), "but the export is of chain")
+}
+
+const firstVersionLine = "# bulrush export version=1 chain=old chain_id=ab7a11524060734dccaaf9987c763fcb0af6fae76057b5d2269f43840b42e24b height=0" +
+	" commit_hash=bc0d87cbbed56894525d4cf0b6d890007f37c33eadd30499dfc45d0c2630ceeb accounts=1 supply=5000" +
+	" accounts_sha256=33fc540c3f65f574aa59e7569130db287f041ba4a7b295bf755cc3ee7065436f checksum=455ab9fa"
+
+func TestExportOfAnEarlierReleaseOpensAndShowsNoWeight(t *testing.T) {
+	export, err := findExport(firstVersionLine)
+	testutil.RequireNoError(t, err)
+	_, _, err = export.CheckRetiredWeight(nil)
+	testutil.CheckErrorContains(t, err, "export its home again")
+}
+
+func TestRegistrationSignsTheRetirement(t *testing.T) {
+	export, _ := writeTestExport(t)
+	registration, err := SignRegistration(keys.FromSeed([32]byte{}), "test", listTestValidators()[0], export.GetOwnExport(""))
+	testutil.RequireNoError(t, err)
+	encoded, err := json.Marshal(registration)
+	testutil.RequireNoError(t, err)
+	if parsed, err := ParseRegistration(encoded); err != nil || parsed.Retirement != export.Retirement {
+		t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, export.Retirement)
+	}
+	_, err = ParseRegistration(bytes.Replace(encoded, []byte(`"era":20`), []byte(`"era":21`), 1))
+	testutil.CheckErrorContains(t, err, "signature does not match")
+}

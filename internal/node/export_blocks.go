@@ -1,0 +1,118 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/replica/executor"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
+)
+
+const (
+	// exportLedgerDirectory holds a copy of the ledger during an export.
+	exportLedgerDirectory = home.DataDirectory + "/export-ledger"
+	// sealedBlockCount is the number of stored blocks whose outcomes the last seal has, because an archive may lack them.
+	sealedBlockCount = 256
+)
+
+// exportedState is the state after the last block of an export.
+type exportedState struct {
+	ledger *ledger.Ledger
+	store  *blockstore.Store
+	// records are the exported blocks above store.
+	records []*blockstore.Record
+	// directory is set if ledger is a copy.
+	directory string
+}
+
+// executeSupportedBlocks executes blocks in a copy of the ledger. They need not be final, so the home must not serve them.
+func executeSupportedBlocks(state *chainState, blocks []replica.SupportedBlock) (*exportedState, error) {
+	exported, directory := &exportedState{ledger: state.ledger, store: state.store.Load()}, state.home.GetPath(exportLedgerDirectory)
+	if err := os.RemoveAll(directory); err != nil || len(blocks) == 0 {
+		return exported, err
+	}
+	copied, err := state.ledger.OpenCopy(directory)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("copy the ledger to %s: %w", directory, err), os.RemoveAll(directory))
+	}
+	exported.ledger, exported.directory = copied, directory
+	for _, block := range blocks {
+		var record *blockstore.Record
+		payload, err := copied.DecodePayload(block.Payload)
+		if err == nil {
+			record, err = executor.ApplyBlock(copied, block.Header, payload, nil)
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("execute block %d: %w", block.Header.Height, err), exported.Close())
+		}
+		exported.records = append(exported.records, record)
+	}
+	return exported, nil
+}
+
+// Close removes the copy of the ledger.
+func (s *exportedState) Close() error {
+	if s.directory == "" {
+		return nil
+	}
+	return errors.Join(s.ledger.Close(), os.RemoveAll(s.directory))
+}
+
+// listAncestors returns the commit hashes of all but the last of s.records.
+func (s *exportedState) listAncestors() (hashes []chain.Hash) {
+	for _, record := range s.records[:max(0, len(s.records)-1)] {
+		hashes = append(hashes, record.Commit.ComputeHash())
+	}
+	return hashes
+}
+
+// writeLastSeal seals all remaining expiry times of the exported chain, and returns the root.
+func (s *exportedState) writeLastSeal(path string, chainID chain.Hash) (chain.Hash, error) {
+	keys, err := s.ledger.ListUnsealedKeys()
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	seal := proof.BuildLastSeal(chainID, transfer.GetSealEnd(new(s.ledger.GetLastCommit())), keys)
+	if seal.Blocks, err = s.listLastBlocks(); err != nil {
+		return chain.Hash{}, err
+	}
+	return seal.GetRoot(), fileio.WriteAtomically(path, seal.WriteFile)
+}
+
+// findRecord returns nil for a pruned or damaged block, which is no reason to refuse the balances.
+func (s *exportedState) findRecord(height chain.Height) *blockstore.Record {
+	if storedHeight := s.store.GetLastCommit().Height; height > storedHeight {
+		return s.records[height-storedHeight-1]
+	}
+	record, _ := s.store.ReadRecord(height)
+	return record
+}
+
+// listLastBlocks returns the outcomes of s.records, and of the readable blocks directly before them.
+func (s *exportedState) listLastBlocks() (blocks []proof.SealedBlock, _ error) {
+	lastHeight, storedHeight := s.ledger.GetLastCommit().Height, s.store.GetLastCommit().Height
+	for height := lastHeight; height > 0 && height+sealedBlockCount > storedHeight; height-- {
+		record := s.findRecord(height)
+		if record == nil {
+			break
+		}
+		payload, err := s.ledger.DecodePayload(record.Payload)
+		if err != nil {
+			return nil, fmt.Errorf("decode block %d: %w", height, err)
+		}
+		block := proof.SealedBlock{Commit: record.Commit}
+		block.IDs, block.Outcomes = payload.(*ledger.Payload).SelectOrdered(record.Outcomes)
+		blocks = append(blocks, block)
+	}
+	slices.Reverse(blocks)
+	return blocks, nil
+}

@@ -1,0 +1,118 @@
+package node
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/storage/wal"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func (n *testNode) exportAndRetire(t *testing.T) (summary genesis.Export, path string, err error) {
+	path = filepath.Join(t.TempDir(), "accounts.csv")
+	summary, err = ExportAccounts(n.directory, path, false)
+	return summary, path, err
+}
+
+// truncateLogAfterVote ends the log with the first units that follow its first payload.
+func (n *testNode) truncateLogAfterVote(t *testing.T) {
+	const recordPayload = 3
+	var records [][]byte
+	log, err := wal.OpenLog(storage.OSFS{}, filepath.Join(n.directory, home.SigningDirectory), func(record []byte) error {
+		records = append(records, slices.Clone(record))
+		return nil
+	})
+	testutil.RequireNoError(t, err)
+	payloadIndex := slices.IndexFunc(records, func(record []byte) bool { return record[0] == recordPayload })
+	voteIndex := payloadIndex + slices.IndexFunc(records[payloadIndex:], func(record []byte) bool { return record[0] == consensus.FirstRecordKind })
+	testutil.RequireNoError(t, errors.Join(log.Rotate(records[:voteIndex+1]...), log.Close(), home.ConfirmMove(n.directory)))
+}
+
+// The home has voted for the transfer's block, and has not learned that it is final.
+func TestExportIncludesABlockThatAnotherNodeCanHaveReported(t *testing.T) {
+	t.Parallel()
+	only, result := createHomeWithUnsyncedTransfer(t)
+	only.truncateLogAfterVote(t)
+	for range 2 {
+		summary, path, err := only.exportAndRetire(t)
+		testutil.RequireNoError(t, err)
+		if summary.Height != result.Height || summary.FinalHeight >= result.Height || summary.Accounts.Count != 3 || summary.Retirement.Weight != 1 {
+			t.Fatalf("the export is %+v, expected the weight 1 and the account that the unfinalized block %d creates", summary, result.Height)
+		}
+		file, err := os.Open(path + SealFileSuffix)
+		testutil.RequireNoError(t, err)
+		seal, err := proof.ReadLastSeal(file, summary.SealRoot, summary.CommitHash)
+		testutil.RequireNoError(t, errors.Join(err, file.Close()))
+		_, isOrdered := seal.LookupTransfer(result.Transfer.ExpiresAt, result.ID)
+		if block, index := seal.FindOutcome(result.ID); !isOrdered || block == nil || block.Outcomes[index] != transfer.Applied {
+			t.Errorf("the seal has the transfer: %t, in block %+v, expected it to be applied", isOrdered, block)
+		}
+		// The home must not serve that block.
+		if storedHeight := only.readStoredHeight(t); storedHeight != summary.FinalHeight {
+			t.Errorf("the home has height %d after the export, expected %d", storedHeight, summary.FinalHeight)
+		}
+	}
+	if _, err := os.Stat(filepath.Join(only.directory, exportLedgerDirectory)); err == nil {
+		t.Errorf("%s remains", exportLedgerDirectory)
+	}
+}
+
+func TestExportRefusesALossOfDataAfterAStart(t *testing.T) {
+	t.Parallel()
+	for _, isBackupRestored := range []bool{false, true} {
+		nodes, backup := createNodes(t, 2), t.TempDir()
+		subject, dataDirectory := nodes[0], filepath.Join(nodes[0].directory, home.DataDirectory)
+		runNetwork := func() {
+			stopSubject, stopPeer := subject.startNode(t), nodes[1].startNode(t)
+			subject.waitForMetricsPage(t, "/readyz", http.StatusOK, "voting")
+			requireFinalTransfer(t, subject.newClient(t, "http", nil), subject.key)
+			stopSubject()
+			stopPeer()
+		}
+		if runNetwork(); isBackupRestored {
+			testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(dataDirectory)))
+			runNetwork()
+		}
+		testutil.RequireNoError(t, errors.Join(os.RemoveAll(dataDirectory), os.CopyFS(dataDirectory, os.DirFS(backup))))
+		stopNode := subject.startNode(t)
+		subject.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "start-up query")
+		stopNode()
+		_, _, err := subject.exportAndRetire(t)
+		testutil.CheckErrorContains(t, err, "has lost data or is a copy", "discard-signing-state")
+
+		opened, err := home.Open(subject.directory)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, errors.Join(opened.DiscardSigningState(), opened.Close()))
+		if summary, _, err := subject.exportAndRetire(t); err != nil || summary.Retirement.Weight != 0 {
+			t.Errorf("the export has weight %d and error %v, expected neither", summary.Retirement.Weight, err)
+		}
+	}
+}
+
+func TestMovedHomeExportsItsWeightOnlyAfterTheConfirmation(t *testing.T) {
+	t.Parallel()
+	only := createNodes(t, 1)[0]
+	stopNode := only.startNode(t)
+	only.waitForRole(t, "holder", 0)
+	stopNode()
+	testutil.RequireNoError(t, os.CopyFS(only.directory+"-moved", os.DirFS(only.directory)))
+	only.directory += "-moved"
+	testutil.RequireNoError(t, os.Chmod(filepath.Join(only.directory, home.KeyFile), 0o600))
+	_, _, err := only.exportAndRetire(t)
+	testutil.CheckErrorContains(t, err, "is a copy", "confirm-moved-home")
+	testutil.RequireNoError(t, home.ConfirmMove(only.directory))
+	if summary, _, err := only.exportAndRetire(t); err != nil || summary.Retirement.Weight != chain.Weight(1) {
+		t.Errorf("the export has weight %d and error %v, expected weight 1", summary.Retirement.Weight, err)
+	}
+}
