@@ -182,13 +182,14 @@ func newRebuildCommand() *cobra.Command {
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "export --home DIR --out FILE [--draft]", Short: "Retire a stopped node and write its finalized balances as an account list for a new genesis", Args: cobra.NoArgs,
-		Long: "After an export, the home never signs for its chain again, so the chain cannot finalize payments that its successor lacks.\n" +
+		Use: "export --home DIR --out FILE [--draft]", Short: "Retire a stopped node and write its balances as an account list for a new genesis", Args: cobra.NoArgs,
+		Long: "The export includes every block that this validator can have helped to finalize, and the home never signs for its chain again.\n" +
+			"Once validators with a third of the weight have exported, the chain cannot finalize payments that its successor lacks.\n" +
 			"The home can still start, follow the chain, serve reads and be exported again.",
 	}
 	directory := addHomeFlag(command)
 	path := addRequiredFlag(command, "out", "the CSV file to create")
-	isDraft := command.Flags().Bool("draft", false, "only list the balances: the home keeps signing, and genesis build refuses the file")
+	isDraft := command.Flags().Bool("draft", false, "only list the finalized balances: the home keeps signing, and genesis build refuses the file")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		summary, err := node.ExportAccounts(*directory, *path, *isDraft)
 		if err != nil {
