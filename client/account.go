@@ -37,7 +37,8 @@ type Account struct {
 // provedState is a state of an account, with its verified proof.
 type provedState struct {
 	accountproof.Account
-	proof api.AccountProof
+	proof  api.AccountProof
+	commit *chain.Commit
 }
 
 // proveState verifies an account proof that source has given for the commit at height.
@@ -47,7 +48,7 @@ func (c *Client) proveState(ctx context.Context, source *node, address Address, 
 		return provedState{}, err
 	}
 	account, err := accountproof.Verify(&proved.commit, address, encoded)
-	return provedState{account, api.AccountProof{CommitHeight: proved.commit.Height, Encoded: encoded}}, err
+	return provedState{account, api.AccountProof{CommitHeight: proved.commit.Height, Encoded: encoded}, &proved.commit}, err
 }
 
 func exportAccount(network *chain.Network, address Address, state *accountproof.Account) Account {
@@ -70,6 +71,14 @@ func (c *Client) GetAccount(ctx context.Context, address Address) (Account, erro
 	}
 	latest, err := c.findLatestState(ctx, address)
 	return exportAccount(c.getLatestNetwork(), address, &latest.state.Account), err
+}
+
+// linkState applies verifyAncestry to the commit of a state from which entries are counted. The zero state needs no proof.
+func (c *Client) linkState(ctx context.Context, state *provedState, onProgress func()) error {
+	if state.commit == nil {
+		return nil
+	}
+	return c.verifyAncestry(ctx, state.commit, onProgress)
 }
 
 // HasAccounts returns the Exists of GetAccount for up to 256 addresses. An account is never closed, so one node's
@@ -145,6 +154,9 @@ func (c *Client) findEnclosingStates(ctx context.Context, address Address, heigh
 		case err != nil:
 		case earlier.Height > height || later.Height < height || (height == 0 && !later.IsActivation):
 			err = fmt.Errorf("%w: the states at heights %d and %d do not enclose height %d", ErrInvalid, earlier.Height, later.Height, height)
+		case height == 0 && !c.requiresLinks(later.commit.Height):
+			// Every later commit proves the activation state, and a false nonce in it would permit paying again.
+			err = fmt.Errorf("it proves the activation state with the commit at height %d, which retired keys have signed", later.commit.Height)
 		case needsEarlier && earlier.proof.Encoded == nil:
 			err = fmt.Errorf("its earliest state is at height %d, above %d", later.Height, height)
 		}

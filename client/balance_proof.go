@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,8 +94,12 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 		return nil, fmt.Errorf("the account has %d entries from height %d to %d, expected at most %d; shorten the period, or list its history",
 			count, earlier.Height+1, later.Height, proof.MaxStatementLength)
 	}
+	requiresLinks := c.requiresLinks(cmp.Or(balance.Opening, &balance.Closing).Height)
+	if err == nil && requiresLinks {
+		err = c.linkState(ctx, &earlier, func() {})
+	}
 	if balance.EarlierState, balance.State = earlier.proof, later.proof; err == nil && earlier.proof.Encoded != nil {
-		reader := segmentReader{client: c, address: balance.Address, earlier: &earlier.Account, later: &later.Account, keepsPaths: true, onProgress: func() {}}
+		reader := segmentReader{client: c, address: balance.Address, earlier: &earlier.Account, later: &later.Account, keepsPaths: true, requiresLinks: requiresLinks, onProgress: func() {}}
 		balance.Entries, err = reader.readEntries(ctx)
 	}
 	if err != nil {

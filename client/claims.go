@@ -173,7 +173,7 @@ func (s *submitter) verifyClaim(claiming *attempt, proved *provedCommit) {
 	case err == nil:
 		if claiming.isProvisional() {
 			s.stats.EarlyResultCount++
-			s.earlyHeight, s.earlyResultAt = max(s.earlyHeight, proved.commit.Height), time.Now()
+			s.earlyResultAt = time.Now()
 		}
 		s.acceptClaim(claiming)
 	case !claiming.isProvisional():

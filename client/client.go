@@ -54,6 +54,7 @@ type Client struct {
 	verifier   chain.Verifier
 	skipProofs bool
 	commits    commitCache
+	ancestry   ancestryCache
 	chainClock chainClock
 	histories  historyCache
 	submitter  *submitter
@@ -78,6 +79,7 @@ func newClient(inspector *Inspector, config Config) (*Client, error) {
 	}
 	client := &Client{Inspector: inspector, network: history.GetGenesis(), verifier: history.GetVerifier(), skipProofs: config.SkipProofs}
 	client.epochs = &epochTracker{history: history, isAnchorExplicit: config.Network.Anchor.isExplicit(), confirmedAt: types.NewTimestamp(config.Network.Anchor.ConfirmedAt)}
+	client.ancestry.linkDistance, client.ancestry.descents = defaultLinkDistance, make(chan struct{}, 1)
 	client.chainClock.window, client.submitter = config.Network.Parameters.GetExpiryWindow(), newSubmitter(client, config)
 	return client, nil
 }

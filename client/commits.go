@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
@@ -41,6 +42,8 @@ type commitCache struct {
 	certificateCount, summitProofCount atomic.Uint64
 	// verifyMutex makes a second copy of a certificate wait for the verification of the first.
 	verifyMutex sync.Mutex
+	// transferHeight is the highest height of a block with a transfer that is proved at DefaultThreshold. verifyMutex guards its stores.
+	transferHeight atomic.Uint64
 
 	// slots maps the result of getSlot to a *provedCommit.
 	slots sync.Map
@@ -124,13 +127,25 @@ func (c *Client) cacheCommitChain(ctx context.Context, source *node, message *bu
 	} else {
 		c.commits.certificateCount.Add(1)
 	}
-	signed := commitChain.GetSignedCommit()
+	signed, commits := commitChain.GetSignedCommit(), append(commitChain.Commits, *commitChain.GetSignedCommit())
+	if signed.Epoch < c.getLatestNetwork().Epoch {
+		c.commits.verifyMutex.Unlock()
+		err = c.confirmCommit(ctx, source, signed)
+		if c.commits.verifyMutex.Lock(); err != nil {
+			return nil, err
+		}
+	}
 	if reached >= DefaultThreshold {
+		for index := range commits {
+			if commits[index].OutcomeCount > 0 && commits[index].Height > Height(c.commits.transferHeight.Load()) {
+				c.commits.transferHeight.Store(uint64(commits[index].Height))
+			}
+		}
 		if c.epochs.extendTrust(signed.Time); c.chainClock.agreesWithLocalClock(signed.Time) {
 			c.chainClock.recordTime(signed.Time) // So a busy client needs no query for the time.
 		}
 	}
-	return c.commits.addCommits(append(commitChain.Commits, *signed), reached), nil
+	return c.commits.addCommits(commits, reached), nil
 }
 
 // verifyResult checks a final result against the proved commit of its height, and replaces the fields that follow from that.
@@ -195,6 +210,17 @@ func fetchAncestors(ctx context.Context, target *node, first Height, successor *
 	return commits, proof.VerifyLinks(commits, successor)
 }
 
+// readFirstHeight returns the unverified height of the lowest commit of message. A certificate and a summit proof begin with their commit.
+func readFirstHeight(message *bulrushv1.CommitChain) Height {
+	encoded := message.GetCertificate()
+	if commits := message.GetCommits(); len(commits) > 0 {
+		encoded = commits[0]
+	} else if len(encoded) == 0 {
+		encoded = message.GetSummitProof()
+	}
+	return chain.ReadCommit(codec.NewReader(encoded)).Height
+}
+
 // fetchCommit returns the proved commit at height from one node, however distant its proof is.
 func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, threshold Percent) (*provedCommit, error) {
 	proved, probeCount := c.commits.findCommit((height/anchorInterval+1)*anchorInterval, threshold), 0
@@ -202,13 +228,14 @@ func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, t
 		probeCount = maxProbeCount
 	}
 	if message, first, err := requestCommitChain(ctx, target, height, threshold, true, probeCount); proved == nil || connect.CodeOf(err) != connect.CodeNotFound {
-		if err == nil {
-			proved, err = c.cacheCommitChain(ctx, target, message, threshold, threshold)
-		}
 		if err != nil {
 			return nil, err
-		} else if proved.commit.Height != first {
-			return nil, fmt.Errorf("%w: the commit chain starts at height %d, expected %d", ErrInvalid, proved.commit.Height, first)
+		}
+		// This precedes the verification, in which a chain of retired keys causes a query for a later commit.
+		if start := readFirstHeight(message); start != first {
+			return nil, fmt.Errorf("%w: the commit chain starts at height %d, expected %d", ErrInvalid, start, first)
+		} else if proved, err = c.cacheCommitChain(ctx, target, message, threshold, threshold); err != nil {
+			return nil, err
 		}
 	}
 	for proved.commit.Height > height {
@@ -233,6 +260,9 @@ func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Heig
 	}
 	if _, err = proof.VerifyCommitChain(c.epochs.history, commitChain, threshold); err != nil || proof.GetFirstCommit(commitChain).Height != first {
 		return nil, cmp.Or(err, fmt.Errorf("%w: the commit chain does not start at height %d", ErrInvalid, first))
+	}
+	if err := c.confirmCommit(ctx, target, commitChain.GetSignedCommit()); err != nil {
+		return nil, err
 	}
 	if length := commitChain.GetSignedCommit().Height - height; length > proof.MaxFileCommits {
 		return nil, fmt.Errorf("the proof of height %d at %d%% has %d commits, and a proof file holds at most %d; "+

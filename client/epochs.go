@@ -158,7 +158,7 @@ func (c *Client) FetchLatestEpoch(ctx context.Context) (*EpochInfo, error) {
 // The nodes advance one page at a time, because the straggler timeout would otherwise end a long download in a retired epoch.
 func (c *Client) confirmLatestEpoch(ctx context.Context) error {
 	tracker := c.epochs
-	trustedEpoch, _ := tracker.checkTrust()
+	trustedEpoch, trustErr := tracker.checkTrust()
 	anchorEpoch := tracker.history.GetAnchor().Epoch
 	if c.getLatestNetwork().Epoch < anchorEpoch {
 		if _, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (bool, error) {
@@ -167,11 +167,11 @@ func (c *Client) confirmLatestEpoch(ctx context.Context) error {
 			return err
 		}
 	}
-	nodeCount := confirmationCount
+	nodeCount, policy := confirmationCount, queryPolicy{count: confirmationCount, needsTwoResponses: errors.Is(trustErr, ErrAnchorExpired)}
 	for firstEpoch := max(trustedEpoch, anchorEpoch) + 1; firstEpoch != noNextPage; {
 		pageContext, cancel := context.WithTimeout(ctx, DefaultTimeout)
 		pageStart := firstEpoch
-		nextEpochs, err := collectResponses(pageContext, c.Inspector, queryPolicy{count: confirmationCount}, nil, func(ctx context.Context, target *node) (Epoch, error) {
+		nextEpochs, err := collectResponses(pageContext, c.Inspector, policy, nil, func(ctx context.Context, target *node) (Epoch, error) {
 			return c.compareTransitions(ctx, target, pageStart)
 		})
 		if cancel(); err != nil {
@@ -179,8 +179,10 @@ func (c *Client) confirmLatestEpoch(ctx context.Context) error {
 		}
 		firstEpoch, nodeCount = slices.Min(nextEpochs), min(nodeCount, len(nextEpochs))
 	}
-	if _, err := tracker.checkTrust(); !errors.Is(err, ErrAnchorExpired) || (tracker.isAnchorExplicit && nodeCount < 2) {
+	if _, err := tracker.checkTrust(); !errors.Is(err, ErrAnchorExpired) {
 		return err
+	} else if nodeCount < 2 && (tracker.isAnchorExplicit || len(c.nodes.nodes) > 1) {
+		return fmt.Errorf("%w; only one node has given the latest epoch, expected two nodes or a current anchor", err)
 	}
 	tracker.extendTrust(types.MaxTimestamp)
 	return nil

@@ -91,6 +91,8 @@ type historyReader struct {
 	progressTimer *time.Timer
 	// minStateHeight is the lowest height of a state from which entries may be counted.
 	minStateHeight Height
+	// requiresLinks is that of the Client at the first height.
+	requiresLinks bool
 	// deferred holds the entries below From that NewestFirst visits last.
 	deferred []api.HistoryEntry
 }
@@ -116,7 +118,7 @@ func (c *Client) visitHistory(ctx context.Context, selected HistoryRange, minSta
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	reader := &historyReader{selected, c, visit, time.AfterFunc(selected.Timeout, func() { cancel(timeoutErr) }), minStateHeight, nil}
+	reader := &historyReader{selected, c, visit, time.AfterFunc(selected.Timeout, func() { cancel(timeoutErr) }), minStateHeight, false, nil}
 	defer reader.progressTimer.Stop()
 	if err := reader.visitRange(ctx, end); err != nil {
 		return selected.To, fmt.Errorf("history from height %d to %d: %w", selected.From, selected.To, err)
@@ -131,6 +133,7 @@ func (r *historyReader) visitRange(ctx context.Context, end *accountproof.Accoun
 			return fmt.Errorf("wait until block %d is final: %w", r.To, err)
 		}
 	}
+	r.requiresLinks = r.client.requiresLinks(r.From)
 	start, err := r.advanceToCountedState(ctx)
 	if err == nil && r.From <= r.To && end == nil {
 		var later provedState
@@ -148,7 +151,7 @@ func (r *historyReader) visitRange(ctx context.Context, end *accountproof.Accoun
 
 // advanceToCountedState visits the entries that are cached or have no count, and returns a state below the new From.
 func (r *historyReader) advanceToCountedState(ctx context.Context) (accountproof.Account, error) {
-	if cached := r.client.histories.findSegment(r.Address, r.From); cached != nil && cached.earlierHeight >= r.minStateHeight {
+	if cached := r.client.histories.findSegment(r.Address, r.From); cached != nil && cached.earlierHeight >= r.minStateHeight && (cached.isLinked || !r.requiresLinks) {
 		return cached.end, r.visitPrefix(cached.entries, cached.end.Height)
 	}
 	firstHeight := r.From
@@ -158,9 +161,13 @@ func (r *historyReader) advanceToCountedState(ctx context.Context) (accountproof
 	earlier, _, err := r.client.findEnclosingStates(ctx, r.Address, r.From-1, false)
 	if err == nil && earlier.Height < r.minStateHeight {
 		err = fmt.Errorf("the nearest provable state is at height %d, expected at least %d", earlier.Height, r.minStateHeight)
+	} else if err == nil && r.requiresLinks {
+		err = r.client.linkState(ctx, &earlier, r.recordProgress)
 	}
 	return earlier.Account, err
 }
+
+func (r *historyReader) recordProgress() { r.progressTimer.Reset(r.Timeout) }
 
 // visitUncountedBlocks visits the blocks from before the activation of rules version 2.
 func (r *historyReader) visitUncountedBlocks(ctx context.Context) error {
@@ -190,6 +197,9 @@ func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accou
 	}
 	if later.EntryCount > earlier.EntryCount+cmp.Or(r.client.histories.maxSegmentLength, defaultMaxSegmentLength) {
 		below, above, err := r.client.findEnclosingStates(ctx, r.Address, earlier.Height+(later.Height-earlier.Height+1)/2, false)
+		if err == nil && r.requiresLinks {
+			err = cmp.Or(r.client.linkState(ctx, &below, r.recordProgress), r.client.linkState(ctx, &above, r.recordProgress))
+		}
 		if err != nil {
 			return err
 		}
@@ -206,12 +216,12 @@ func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accou
 			}
 		}
 	}
-	reader := segmentReader{client: r.client, address: r.Address, earlier: earlier, later: later, onProgress: func() { r.progressTimer.Reset(r.Timeout) }}
+	reader := segmentReader{client: r.client, address: r.Address, earlier: earlier, later: later, requiresLinks: r.requiresLinks, onProgress: r.recordProgress}
 	entries, err := reader.readEntries(ctx)
 	if err != nil {
 		return err
 	}
-	r.client.histories.addSegment(r.Address, &historySegment{earlierHeight: earlier.Height, firstHeight: max(r.From, earlier.Height+1), end: *later, entries: entries})
+	r.client.histories.addSegment(r.Address, &historySegment{earlierHeight: earlier.Height, firstHeight: max(r.From, earlier.Height+1), end: *later, entries: entries, isLinked: r.requiresLinks})
 	return r.visitEntries(r.clipEntries(entries))
 }
 

@@ -42,7 +42,9 @@ type segmentReader struct {
 	address        Address
 	earlier, later *accountproof.Account
 	keepsPaths     bool
-	onProgress     func()
+	// requiresLinks applies verifyAncestry to the commit of each entry. A forged one could fill the count, and so hide a later one.
+	requiresLinks bool
+	onProgress    func()
 	// archiveCount counts the nodes that have served a first page and have further ones.
 	archiveCount atomic.Int64
 
@@ -134,6 +136,9 @@ func (r *segmentReader) fetchEntries(ctx context.Context, target *node, from api
 func (r *segmentReader) verifyPage(ctx context.Context, source *node, page []api.HistoryEntry) error {
 	err := r.client.verifyEntries(ctx, source, DefaultThreshold, page, func(commit *chain.Commit, entry *api.HistoryEntry) error {
 		err := proof.VerifyHistoryEntry(r.client.getLatestNetwork(), commit, r.address, entry)
+		if err == nil && r.requiresLinks {
+			err = r.client.verifyAncestry(ctx, commit, r.onProgress)
+		}
 		if !r.keepsPaths {
 			entry.Path = nil
 		}
@@ -178,6 +183,8 @@ type historySegment struct {
 	earlierHeight, firstHeight Height
 	end                        accountproof.Account
 	entries                    []api.HistoryEntry
+	// isLinked is the requiresLinks of its reader.
+	isLinked bool
 }
 
 // historyCache holds the segment of each address that was verified last. The zero value is ready to use.

@@ -61,8 +61,29 @@ func (c *Client) GetFinalHeight(ctx context.Context, threshold Percent) (Height,
 	return height, err
 }
 
-// findLatestReport returns the highest report that has a proof. After an error other than ErrStale, the report is zero.
+// getMinReadHeight returns the highest height at which the client has seen a final transfer. The read index omits
+// a result below DefaultThreshold, and lying nodes can omit any.
+func (c *Client) getMinReadHeight() Height {
+	c.submitter.mutex.Lock()
+	defer c.submitter.mutex.Unlock()
+	return max(c.submitter.knownHeight, Height(c.commits.transferHeight.Load()))
+}
+
+// findLatestReport returns the highest report that has a proof, once that reaches getMinReadHeight. After an error other than ErrStale, the report is zero.
 func (c *Client) findLatestReport(ctx context.Context, query latestQuery) (latestReport, error) {
+	minHeight := c.getMinReadHeight()
+	for deadline := time.Now().Add(heightProofTimeout); ; {
+		latest, err := c.queryLatestReport(ctx, query)
+		if err != nil || Height(latest.GetHeight()) >= minHeight {
+			return latest, err
+		} else if time.Now().After(deadline) || waitForDuration(ctx, pageRetryDelay) != nil {
+			return latest, fmt.Errorf("%w beyond height %d: this client has seen a final transfer at height %d", ErrStale, latest.GetHeight(), minHeight)
+		}
+	}
+}
+
+// queryLatestReport is one attempt of findLatestReport.
+func (c *Client) queryLatestReport(ctx context.Context, query latestQuery) (latestReport, error) {
 	startTime := time.Now()
 	var excluded []*node
 	var proofErr error

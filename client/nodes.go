@@ -47,6 +47,8 @@ type node struct {
 	expiryCalls chan struct{}
 	// isSubscribed is set during a StreamCollectedProofs call, and the pause after it.
 	isSubscribed atomic.Bool
+	// comparisonGap has the heights for which compareCommit skips the node.
+	comparisonGap atomic.Pointer[comparisonGap]
 
 	mutex      sync.Mutex
 	faultCount int

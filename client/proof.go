@@ -120,7 +120,11 @@ func (c *Client) fetchProof(ctx context.Context, target *node, id Hash, threshol
 	if received.Transfer == nil || (commitChain.Summit != nil && !acceptsSummit) {
 		return nil, fmt.Errorf("%w: the proof lacks its transfer, or is a summit proof that was not requested", ErrInvalid)
 	}
-	return verifyProof(&proof.Proof{Entry: received.Entry, Position: received.Position, Path: received.Path, Chain: *commitChain}, c.epochs.history, threshold)
+	verified, err := verifyProof(&proof.Proof{Entry: received.Entry, Position: received.Position, Path: received.Path, Chain: *commitChain}, c.epochs.history, threshold)
+	if err != nil {
+		return nil, err
+	}
+	return verified, c.confirmCommit(ctx, target, commitChain.GetSignedCommit())
 }
 
 // GetExpiryProof returns a verified proof that expired was not ordered, and the threshold that it reaches. It waits for the expiry.

@@ -23,6 +23,7 @@ const (
 	confirmationCount = 3
 	// defaultStragglerTimeout is the time for which a query waits for further responses after the first.
 	defaultStragglerTimeout = 2 * time.Second
+	secondResponseTimeout   = 5 * defaultStragglerTimeout
 	// deadlineMargin is the time by which a node's error for a deadline can precede the end of the caller's context.
 	deadlineMargin = 5 * time.Millisecond
 )
@@ -46,6 +47,8 @@ type queryPolicy struct {
 	// count is the number of nodes that are called at once; 0 means 1.
 	count                        int
 	hedgeDelay, stragglerTimeout time.Duration
+	// needsTwoResponses makes the first response wait for secondResponseTimeout, and the second start the straggler timeout.
+	needsTwoResponses bool
 	// callsEveryNode is for a method that few nodes support. Those that remain after the straggler timeout are called at once.
 	callsEveryNode bool
 	// isSearch is for a query by transfer id. The first nodes that return ErrNotFound may lag or lack the transfer's block,
@@ -147,6 +150,11 @@ func collectResponses[T any](callerContext context.Context, inspector *Inspector
 				failures = append(failures, nodes.recordQueryError(done.target, done.err))
 			} else if values = append(values, done.value); len(values) == 1 {
 				preferred.Store(done.target)
+				endSignal = time.After(stragglerTimeout)
+				if policy.needsTwoResponses {
+					endSignal = time.After(secondResponseTimeout)
+				}
+			} else if len(values) == 2 && policy.needsTwoResponses {
 				endSignal = time.After(stragglerTimeout)
 			}
 			switch {

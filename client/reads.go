@@ -7,9 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -17,14 +14,11 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
-// maxReportLag is the time after a block's first proof within which a current node reports the block.
-const maxReportLag = 2 * time.Second
-
 // errPending makes a look-up query further nodes, since one node's "pending" has no proof.
 var errPending = fmt.Errorf("the transfer is pending, so its result is %w", ErrNotFound)
 
 // LookupTransfer returns a final result, or an unknown one with ReasonPending,
-// or ErrNotFound if three nodes, or all of fewer, do not have the transfer and no other proves it within 2 s.
+// or ErrNotFound if no node proves the transfer, and three nodes, or all of fewer, still lack it after the read index.
 func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent) (Result, error) {
 	threshold, err := resolveThreshold(threshold)
 	if err != nil {
@@ -90,25 +84,4 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 		return cmp.Or(cmp.Compare(a.ValidatorIndex, b.ValidatorIndex), bytes.Compare(a.Validator[:], b.Validator[:]))
 	})
 	return slices.CompactFunc(records, func(a, b Evidence) bool { return a.Validator == b.Validator }), nil
-}
-
-// searchTransfer runs a query by id for a transfer that may have ended with a provisional result, whose block no node need have
-// reported yet. After such a result, a negative response counts only if the node repeats it with that block.
-func searchTransfer[T any](ctx context.Context, client *Client, call func(context.Context, *node) (T, error)) (T, error) {
-	client.submitter.mutex.Lock()
-	height, reportDeadline := client.submitter.earlyHeight, client.submitter.earlyResultAt.Add(maxReportLag)
-	client.submitter.mutex.Unlock()
-	return runQuery(ctx, client.Inspector, queryPolicy{preferred: &client.readNode, isSearch: true}, func(ctx context.Context, target *node) (T, error) {
-		remaining := time.Until(reportDeadline)
-		value, err := call(ctx, target)
-		if remaining <= 0 || (!errors.Is(err, ErrNotFound) && connect.CodeOf(err) != connect.CodeNotFound) {
-			return value, err
-		}
-		// The repeated call reports any failure of the node.
-		_, _ = callMethod(ctx, target, service.ReadBlocks, &bulrushv1.ReadBlocksRequest{
-			Range:  &bulrushv1.BlockRange{FromHeight: uint64(height), ToHeight: uint64(height), HeadersOnly: true},
-			WaitMs: convert.ToMilliseconds(remaining), OmitFinalHeight: true,
-		})
-		return call(ctx, target)
-	})
 }

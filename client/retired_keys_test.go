@@ -97,14 +97,14 @@ func TestRetiredKeysHideNoLaterDeposit(t *testing.T) {
 		deposit, err := honestClient.NewWallet(rpctest.DeriveKey("account", 0).ToEd25519()).Send(t.Context(), getTestAddress(1), 7, SubmitOptions{})
 		expectNoError(t, err)
 		client, _ := startClient(t, backend.Chain, Config{}, backend)
-		// The second stream finds the segment that the history has left in the cache.
+		// The second stream follows a history that has read the forged state.
 		for range 2 {
 			deposits, err := collectDeposits(t, client, backend.Chain, selected)
 			if err != nil || len(deposits) != 1 || deposits[0].ID != deposit.ID || backend.forgedCount.Load() == 0 {
 				t.Errorf("the deposits are %+v with error %v after %d forged responses, expected %s", deposits, err, backend.forgedCount.Load(), deposit.ID)
 			}
 			_, err = collectHistory(t.Context(), client, HistoryRange{Address: selected.Addresses[0], From: selected.From.Height})
-			expectNoError(t, err)
+			expectInvalid(t, "the history", err)
 		}
 	})
 }

@@ -92,8 +92,7 @@ type submitter struct {
 	blockTime   time.Time
 	streams     map[*node]*submitStream
 	claimGroups map[claimKey]*claimGroup
-	// earlyHeight is the highest height of an accepted provisional result, and earlyResultAt the time of the last one.
-	earlyHeight   Height
+	// earlyResultAt is the time of the last accepted provisional result.
 	earlyResultAt time.Time
 	// expiryClaims wait for a query.
 	expiryClaims map[expiryClaimKey][]*attempt

@@ -40,4 +40,4 @@ Histories, statements and past balances have no such fallback. They prefer an ea
 - Filtering blocks takes about 90 minutes per day, and one hostile archive could force it.
 - Refusing such states would fail honest reads at every archive that joined after the start of the range. It would not protect a history from height 1 either.
 
-A complete fix needs a provable state at the start of each epoch. The threat model states the limit.
+A [third attempt](retired-keys-forged-histories.md) has since fixed most of that.

@@ -1,4 +1,5 @@
 // Fetches and caches proved commits, and derives the present from their times.
+import { AncestryVerifier } from "./ancestry.js";
 import { equalBytes, requireCondition } from "./encoding.js";
 import { DEFAULT_THRESHOLD_PERCENT, findOldestTrusted, type Network } from "./network.js";
 import { type ApiNode, CONFIRMATION_COUNT, type NodeSet, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
@@ -9,6 +10,8 @@ const MAX_RESPONSE_COMMIT_COUNT = 8192;
 /** The time for which a node may wait for the proof of a height that some node has reported as final. */
 const PROOF_TIMEOUT_MS = 5000;
 const CLOCK_TIMEOUT_MS = 30_000;
+/** The time for which a client without trust waits for a second node to give the latest epoch. */
+const SECOND_RESPONSE_TIMEOUT_MS = 10_000;
 /** The least size of each page of transitions but the last. */
 const TRANSITION_PAGE_BYTES = 512 * 2 ** 10;
 /** A certified time is used for this part of the expiry window. */
@@ -35,16 +38,34 @@ export class ChainReader {
   /** The epochs that were known within the trust period. Later ones may come from one node alone. */
   #trustedEpochCount = 1;
   #confirmation?: Promise<void>;
+  readonly #ancestry = new AncestryVerifier(this);
+  /** The highest height at which the client has seen a final transfer. No later read may be below it. */
+  minReadHeight = 0;
 
   constructor(readonly network: Network, readonly nodeSet: NodeSet) {
     this.#confirmedAtMs = network.createdAtMs;
   }
 
-  /** Returns the first commit of chain, and caches all. It takes missing transitions from source. */
+  /** Returns the first commit of chain, and caches all. */
   async verifyChain(source: ApiNode, chain: CommitChain | undefined, thresholdPercent: number, signal?: AbortSignal): Promise<ProvedCommit> {
+    return this.#cacheCommits(source, await this.verifySignatures(source, chain, thresholdPercent, signal), signal);
+  }
+
+  async #cacheCommits(source: ApiNode, commits: [ProvedCommit, ...ProvedCommit[]], signal?: AbortSignal): Promise<ProvedCommit> {
+    await this.#ancestry.confirmCommit(source, commits.at(-1)!, signal);
+    if (this.#commits.size > MAX_CACHED_COMMIT_COUNT) this.#commits.clear();
+    for (const commit of commits) {
+      this.#commits.set(commit.height, commit);
+      if (commit.outcomeCount > 0 && commit.thresholdPercent >= DEFAULT_THRESHOLD_PERCENT) this.minReadHeight = Math.max(this.minReadHeight, commit.height);
+    }
+    return commits[0];
+  }
+
+  /** Returns the commits of chain, which leaked keys may have signed if they are in an old epoch. It takes missing transitions from source. */
+  async verifySignatures(source: ApiNode, chain: CommitChain | undefined, thresholdPercent: number, signal?: AbortSignal): Promise<[ProvedCommit, ...ProvedCommit[]]> {
     requireCondition(chain, "the response has no commit chain");
     requireCondition(chain.commits.length <= MAX_RESPONSE_COMMIT_COUNT, `the commit chain has ${chain.commits.length} commits, expected at most ${MAX_RESPONSE_COMMIT_COUNT}`);
-    if (Date.now() - this.#confirmedAtMs > this.network.trustPeriodMs) await (this.#confirmation ??= this.#confirmLatestEpoch());
+    if (this.#isTrustExpired()) await (this.#confirmation ??= this.#confirmLatestEpoch());
     this.#trustedEpochCount = this.network.epochs.length;
     const commits = await verifyCommitChain(this.network, chain, thresholdPercent).catch(async (error: unknown) => {
       // A node raises the threshold of a transition during the epoch's first era.
@@ -53,10 +74,12 @@ export class ChainReader {
       await this.#fetchTransitions(source, weakIndex < 0 ? this.network.epochs.length : weakIndex, signal);
       return verifyCommitChain(this.network, chain, thresholdPercent);
     });
-    if (this.#commits.size > MAX_CACHED_COMMIT_COUNT) this.#commits.clear();
-    for (const commit of commits) this.#commits.set(commit.height, commit);
     if (thresholdPercent >= DEFAULT_THRESHOLD_PERCENT) this.#confirmedAtMs = Math.max(this.#confirmedAtMs, Math.min(commits[0].timeMs, Date.now()));
-    return commits[0];
+    return commits;
+  }
+
+  #isTrustExpired(): boolean {
+    return Date.now() - this.#confirmedAtMs > this.network.trustPeriodMs;
   }
 
   /** Reports whether a certified change has halted the chain after the block at height. */
@@ -79,10 +102,13 @@ export class ChainReader {
    */
   async #confirmLatestEpoch(): Promise<void> {
     try {
+      // Without trust, one node decides only if it is the only one.
+      const minNodeCount = this.#isTrustExpired() && this.nodeSet.nodes.length > 1 ? 2 : 1;
+      const options = { initialCount: CONFIRMATION_COUNT, secondResponseTimeoutMs: minNodeCount > 1 ? SECOND_RESPONSE_TIMEOUT_MS : undefined };
       for (let firstEpoch = this.#trustedEpochCount; firstEpoch < Infinity;) {
         const pages = await this.nodeSet.queryNodes(async (node, signal) => (
-          { node, transitions: (await node.service.listTransitions({ firstEpoch }, { signal })).transitions }), { initialCount: CONFIRMATION_COUNT });
-        firstEpoch = await this.#addPages(firstEpoch, pages);
+          { node, transitions: (await node.service.listTransitions({ firstEpoch }, { signal })).transitions }), options);
+        firstEpoch = await this.#addPages(firstEpoch, pages, minNodeCount);
       }
     } catch (error) {
       if (!(error instanceof ForkError)) this.#confirmation = undefined; // A fork stays.
@@ -92,7 +118,7 @@ export class ChainReader {
   }
 
   /** Returns the first epoch of the next page, or Infinity unless a page is full, so that a node cannot delay the client with short ones. */
-  async #addPages(firstEpoch: number, pages: { node: ApiNode; transitions: Uint8Array[] }[]): Promise<number> {
+  async #addPages(firstEpoch: number, pages: { node: ApiNode; transitions: Uint8Array[] }[], minNodeCount: number): Promise<number> {
     const [nextEpochs, errors] = [[] as number[], [] as unknown[]];
     for (const { node, transitions } of pages) {
       try {
@@ -106,6 +132,7 @@ export class ChainReader {
       }
     }
     if (nextEpochs.length === 0) throw new AggregateError(errors, `no node gave valid transitions from epoch ${firstEpoch}: ${String(errors[0])}`);
+    if (nextEpochs.length < minNodeCount) throw new AggregateError(errors, "the trust period has expired, and only one node has given the latest epoch, expected two");
     return Math.min(...nextEpochs);
   }
 
@@ -117,9 +144,10 @@ export class ChainReader {
       const request = { height: BigInt(height), thresholdPercent, acceptSummitProof: true, timeoutMs: PROOF_TIMEOUT_MS };
       const [commit] = await this.nodeSet.queryNodes(async (node, signal) => {
         const { commitChain } = await node.service.getCommitChain(request, { signal, timeoutMs: 2 * PROOF_TIMEOUT_MS });
-        const first = await this.verifyChain(node, commitChain, thresholdPercent, signal);
-        requireCondition(first.height === height, `the commit chain starts at height ${first.height}, expected ${height}`);
-        return first;
+        const commits = await this.verifySignatures(node, commitChain, thresholdPercent, signal);
+        // This precedes the check of a chain of retired keys, which waits for a later commit.
+        requireCondition(commits[0].height === height, `the commit chain starts at height ${commits[0].height}, expected ${height}`);
+        return this.#cacheCommits(node, commits, signal);
       }, { candidates: this.nodeSet.listCandidates(claimant && [claimant, ...this.nodeSet.nodes]) });
       return commit;
     });
@@ -147,7 +175,7 @@ export class ChainReader {
       const commits = await this.nodeSet.queryNodes(async (node, signal) => {
         const fetchLatest = async () => {
           const { commitChain } = await node.service.getTransferParameters({ withProof: true }, { signal });
-          const commit = await this.verifyChain(node, commitChain, DEFAULT_THRESHOLD_PERCENT, signal);
+          const [commit] = await this.verifySignatures(node, commitChain, DEFAULT_THRESHOLD_PERCENT, signal);
           // The last block of an epoch announces the next, which may have another fee.
           const { epochs } = this.network;
           if (!epochs.some(({ hash }) => equalBytes(hash, commit.nextEpochHash ?? hash))) await this.#fetchTransitions(node, epochs.length, signal);

@@ -1,3 +1,5 @@
+import { Code, ConnectError } from "@connectrpc/connect";
+
 import { parseAddress } from "./address.js";
 import { ChainReader } from "./chain.js";
 import { type DepositOptions, type DepositPage, DepositReader } from "./deposits.js";
@@ -12,7 +14,7 @@ import { encodeProofFile } from "./proof/file.js";
 import { verifyInclusion } from "./proof/outcome.js";
 import { type Account, summarizeAccount } from "./proof/statement.js";
 import { type Result, Submitter } from "./submitter.js";
-import { type SignedTransfer, signTransfer } from "./transfer.js";
+import { type SignedTransfer, signTransfer, TREASURY } from "./transfer.js";
 
 /** By default, a payment waits this long beyond one expiry window. */
 const TIMEOUT_MARGIN_MS = 30_000;
@@ -102,7 +104,12 @@ export class Client {
   async fetchProofFile(id: string, signal?: AbortSignal): Promise<string> {
     const request = { id: bytesToHex(parseHash("id", id)), thresholdPercent: this.#thresholdPercent };
     const [contents] = await this.#chain.nodeSet.queryNodes(async (node, signal) => {
-      const { entry, commitChain } = await node.service.getProof(request, { signal });
+      const { entry, commitChain } = await node.service.getProof(request, { signal }).catch(async (error: unknown) => {
+        if (!(error instanceof ConnectError && error.code === Code.NotFound)) throw error;
+        // The node may lag, so it gets a second call after the read index.
+        await node.service.getAccount({ address: bytesToHex(TREASURY), waitForNewBlocks: true }, { signal });
+        return node.service.getProof(request, { signal });
+      });
       requireCondition(entry && commitChain?.certificate.length, "the response lacks its entry or its certificate");
       const inclusion = decodeInclusion(entry);
       const result = verifyInclusion(this.network, await this.#chain.verifyChain(node, commitChain, this.#thresholdPercent, signal), inclusion);

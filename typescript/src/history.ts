@@ -1,4 +1,5 @@
 // The complete history of one account, from an archive: as many proved entries as the counts of two proved states differ.
+import { findMinLinkedHeight } from "./ancestry.js";
 import type { ChainReader } from "./chain.js";
 import { bytesToHex, equalBytes, parseHash, parseInteger, requireCondition } from "./encoding.js";
 import type { AccountProof, PositionedEntry } from "./generated/bulrush/v1/bulrush_pb.js";
@@ -47,11 +48,16 @@ export class HistoryReader {
     if (!known) {
       const { earlier } = await fetchStates(height - 1);
       if (!earlier) throw new Error(`the node has no entry count below height ${height}`);
+      // With leaked keys, a false count or entry in their epoch could hide a later entry.
+      const { network } = this.chain;
+      const minHeight = Math.max(Math.min(findOldestTrusted(network).firstHeight, findEpoch(network, height).firstHeight), findMinLinkedHeight(network, height));
+      const requireMinHeight = (stateHeight: number) => {
+        if (stateHeight < minHeight) throw new Error(`the nearest provable state is at height ${stateHeight}, expected at least ${minHeight}`);
+      };
+      requireMinHeight(parseInteger("commit_height", earlier.commitHeight));
       known = { state: await this.#verifyState(publicKey, earlier), entries: [] };
       requireCondition(known.state.height < height, `the state at height ${known.state.height} is not below ${height}`);
-      // With leaked keys, a false count or entry in their epoch could hide a later entry.
-      const minHeight = Math.min(findOldestTrusted(this.chain.network).firstHeight, findEpoch(this.chain.network, height).firstHeight);
-      if (known.state.height < minHeight) throw new Error(`the nearest provable state is at height ${known.state.height}, expected at least ${minHeight}`);
+      requireMinHeight(known.state.height);
     }
     const entries = [...known.entries, ...await this.#fetchEntries(publicKey, known.state, later)].filter((entry) => entry.height >= height);
     return { state: later.height > known.state.height ? later : known.state, entries };

@@ -2,7 +2,7 @@
 import type { ChainReader } from "./chain.js";
 import { bytesToHex, parseInteger, requireCondition } from "./encoding.js";
 import { DEFAULT_THRESHOLD_PERCENT } from "./network.js";
-import { type ApiNode, CONFIRMATION_COUNT, STRAGGLER_TIMEOUT_MS, waitForDuration } from "./nodes.js";
+import { type ApiNode, CONFIRMATION_COUNT, RETRY_DELAY_MS, STRAGGLER_TIMEOUT_MS, waitForDuration } from "./nodes.js";
 import { type AccountState, verifyAccountProof } from "./proof/account.js";
 
 /** The search for a report with a proof ends after this many nodes. */
@@ -22,8 +22,21 @@ interface Report {
 export class LatestStateReader {
   constructor(private readonly chain: ChainReader, private readonly publicKey: Uint8Array, private readonly signal?: AbortSignal) {}
 
-  /** Returns the highest reported state that has a proof, unless that is below every report of a node that has passed the read index. */
+  /** Waits for every final transfer that the client has seen. The read index omits a result below 33%, and lying nodes can omit any. */
   async fetchLatestState(): Promise<AccountState> {
+    const [{ minReadHeight }, deadlineMs] = [this.chain, performance.now() + HEIGHT_PROOF_TIMEOUT_MS];
+    for (;;) {
+      const latest = await this.#queryLatestState();
+      if (latest.height >= minReadHeight) return latest;
+      if (performance.now() > deadlineMs) {
+        throw new Error(`no responding node follows the chain beyond height ${latest.height}: this client has seen a final transfer at height ${minReadHeight}`);
+      }
+      await waitForDuration(RETRY_DELAY_MS, this.signal);
+    }
+  }
+
+  /** Returns the highest reported state that has a proof, unless that is below every report of a node that has passed the read index. */
+  async #queryLatestState(): Promise<AccountState> {
     const errors: unknown[] = [];
     for (let candidates = this.chain.nodeSet.listCandidates(); candidates.length > 0 && errors.length < MAX_REPORT_COUNT;) {
       const reports = await this.#collectReports(candidates).catch((error: unknown) => {

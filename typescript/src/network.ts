@@ -1,7 +1,8 @@
 import {
-  computeHash, concatBytes, Domain, encodeString, encodeUnsigned, encodeVarint, isZero, parseHash, parseInteger, parseJson, parseList, parseObject,
-  parseString, requireCondition,
+  bytesToHex, computeHash, concatBytes, Domain, encodeString, encodeUnsigned, encodeVarint, isZero, parseHash, parseInteger, parseJson, parseList,
+  parseObject, parseString, requireCondition,
 } from "./encoding.js";
+import { sumWeight } from "./proof/certificate.js";
 
 export const DEFAULT_THRESHOLD_PERCENT = 33;
 export const MAX_THRESHOLD_PERCENT = 66;
@@ -124,6 +125,19 @@ export function findEpoch(network: Network, height: number): Epoch {
 /** Returns the first known epoch that has not ended over a trust period ago. The keys of earlier ones may have leaked. */
 export function findOldestTrusted(network: Network): Epoch {
   return network.epochs.findLast((epoch) => Date.now() - epoch.startTimeMs > network.trustPeriodMs) ?? network.epochs[0];
+}
+
+/**
+ * Returns the height after the last epoch of which over a third of the weight has retired more than a trust period ago, or 0.
+ * Those keys may have leaked, and together with Byzantine validators they could sign another commit of their epoch.
+ */
+export function findTrustedHeight(network: Network): number {
+  const oldest = findOldestTrusted(network);
+  const trustedIndex = network.epochs.indexOf(oldest) - Number(oldest.isHalted); // A halted epoch has no block.
+  const keptKeys = new Set(network.epochs[trustedIndex]!.validators.map(({ key }) => bytesToHex(key)));
+  const exposedIndex = network.epochs.slice(0, trustedIndex).findLastIndex(({ validators }) => (
+    3n * sumWeight(validators.filter(({ key }) => !keptKeys.has(bytesToHex(key)))) > sumWeight(validators)));
+  return network.epochs[exposedIndex + 1]!.firstHeight;
 }
 
 export function parseThreshold(value: unknown): number {

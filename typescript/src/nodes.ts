@@ -32,6 +32,8 @@ export interface QueryOptions<Value> {
   readonly hedgeDelayMs?: number;
   /** The longest wait after the first success. */
   readonly stragglerTimeoutMs?: number;
+  /** The longest wait for the second success, which then starts stragglerTimeoutMs. By default the first one does. */
+  readonly secondResponseTimeoutMs?: number;
   /** Ends the query. By default, initialCount successes do. */
   readonly isComplete?: (values: Value[], errors: unknown[]) => boolean;
 }
@@ -90,7 +92,7 @@ export class NodeSet {
    */
   async queryNodes<Value>(call: (node: ApiNode, signal: AbortSignal) => Promise<Value>, options: QueryOptions<Value> = {}): Promise<[Value, ...Value[]]> {
     const { signal, initialCount = 1, hedgeDelayMs = HEDGE_DELAY_MS, stragglerTimeoutMs = STRAGGLER_TIMEOUT_MS } = options;
-    const { isComplete = (values) => values.length >= initialCount } = options;
+    const { secondResponseTimeoutMs, isComplete = (values) => values.length >= initialCount } = options;
     signal?.throwIfAborted();
     const remaining = [...(options.candidates ?? this.listCandidates())];
     const [values, errors, descriptions] = [[] as Value[], [] as unknown[], [] as string[]];
@@ -104,7 +106,9 @@ export class NodeSet {
       openCount++;
       try {
         const value = await call(node, query.signal);
-        if (!query.signal.aborted && values.push(value) === 1) startTimer(stragglerTimeoutMs, endQuery);
+        if (query.signal.aborted) return;
+        if (values.push(value) === (secondResponseTimeoutMs ? 2 : 1)) startTimer(stragglerTimeoutMs, endQuery);
+        else if (secondResponseTimeoutMs && values.length === 1) startTimer(secondResponseTimeoutMs, () => values.length === 1 && endQuery());
       } catch (error) {
         if (query.signal.aborted) return;
         this.recordFailure(node, error);

@@ -109,7 +109,9 @@ export class Submitter {
     const commit = await this.chain.proveCommit(parseInteger("height", height), thresholdPercent, node);
     const reader = new Reader("path", path);
     const hashes = Array.from({ length: Math.ceil(path.length / HASH_BYTES) }, () => reader.readHash());
-    return verifyInclusion(this.chain.network, commit, { transfer: signed, outcome: OUTCOMES[outcome - 1], index, path: hashes });
+    const result = verifyInclusion(this.chain.network, commit, { transfer: signed, outcome: OUTCOMES[outcome - 1], index, path: hashes });
+    this.chain.minReadHeight = Math.max(this.chain.minReadHeight, result.height);
+    return result;
   }
 
   async #proveExpiry(node: ApiNode, signed: SignedTransfer, thresholdPercent: number): Promise<ExpiredResult> {

@@ -61,6 +61,28 @@ test("an earlier snapshot is no state at the reported height", async () => {
   await assert.rejects(fetchBalance(serveStates(buildCommit(current, 101, Date.now(), buildSnapshot(100, Date.now() - 1000, 9)))), /state at height 100, expected 101/);
 });
 
+test("a read is never below a final transfer that the client has seen", async () => {
+  const [old, latest] = [buildState(100, 9), buildState(101, 1)];
+  const reportedStates = [latest, old, old, latest];
+  const getAccount = () => {
+    const { fields, proof } = reportedStates.shift()!;
+    return { height: BigInt(fields.height), proof };
+  };
+  const client = new Client(connectNodes({ ...serveStates(old, latest), getAccount }));
+  for (let index = 0; index < 2; index++) assert.equal((await client.getAccount(formatAddress(client.network, ACCOUNT_KEY))).balance, 1);
+  assert.equal(reportedStates.length, 0);
+});
+
+test("a node that lacks a transfer is called again after the read index", async () => {
+  const calls: string[] = [];
+  const getProof = () => {
+    throw new ConnectError("no such transfer", calls.push("proof") === 1 ? Code.NotFound : Code.OutOfRange);
+  };
+  const getAccount: Service["getAccount"] = ({ waitForNewBlocks }) => ({ height: BigInt(calls.push(`wait ${waitForNewBlocks}`)) });
+  await assert.rejects(new Client(connectNodes({ getProof, getAccount })).fetchProofFile("00".repeat(32)), /out_of_range/);
+  assert.deepEqual(calls, ["proof", "wait true", "proof"]);
+});
+
 function repeatBytes(bytes: number[], count: number): Uint8Array {
   return Uint8Array.from({ length: bytes.length * count }, (_, index) => bytes[index % bytes.length]!);
 }

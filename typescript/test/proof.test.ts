@@ -96,7 +96,7 @@ test("an expired client asks its nodes again for the epochs that it got without 
   const requests: unknown[] = [];
   const listTransitions = (request: unknown) => Promise.reject(new Error(`request ${requests.push(request)} fails`));
   const node = { service: { listTransitions } } as unknown as ApiNode;
-  const reader = new ChainReader(network, { queryNodes: (call: (target: ApiNode) => Promise<void>) => call(node) } as unknown as NodeSet);
+  const reader = new ChainReader(network, { nodes: [node], queryNodes: (call: (target: ApiNode) => Promise<void>) => call(node) } as unknown as NodeSet);
   await assert.rejects(reader.verifyChain(node, { commits: [], certificate: new Uint8Array(), summitProof: new Uint8Array() }, 33), /request 1 fails/);
   assert.deepEqual(requests, [{ firstEpoch: 1 }]);
 });

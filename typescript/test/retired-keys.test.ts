@@ -2,10 +2,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { Code, ConnectError } from "@connectrpc/connect";
+
 import { formatAddress } from "../src/address.js";
+import { LINK_DISTANCE } from "../src/ancestry.js";
 import { Client } from "../src/client.js";
 import { computeHash, Domain, encodeUnsigned } from "../src/encoding.js";
 import { HistoryReader } from "../src/history.js";
+import { STRAGGLER_TIMEOUT_MS, waitForDuration } from "../src/nodes.js";
 import { addTransitions, ForkError, verifyCommitChain } from "../src/proof/epochs.js";
 import { computeLeaf, verifyInclusion } from "../src/proof/outcome.js";
 import { computeTransferId } from "../src/transfer.js";
@@ -96,4 +100,59 @@ test("a time near the epoch of retired keys is not recent", async () => {
     return { commitChain: await epoch.certifyCommit({ height, timeMs: RETIREMENT_MS + offsetMs }) };
   };
   assert.equal((await createReader({ ...serveTransitions(current), getTransferParameters }).estimatePresent()).commit.height, 100);
+});
+
+test("a client without trust takes the latest epoch from no single one of several nodes", async () => {
+  const hostile = { ...serveTransitions(), ...serveCommits(buildCommit(retired, 1000, Date.now())) };
+  const readAccount = (other: Service) => {
+    const client = new Client(connectNodes(hostile, other));
+    return client.getAccount(formatAddress(client.network, ACCOUNT_KEY));
+  };
+  await assert.rejects(readAccount({}), /only one node has given the latest epoch/);
+  const honest = { ...serveTransitions(current), ...serveCommits(buildCommit(current, 100, Date.now())) };
+  const listTransitions: Service["listTransitions"] = async (request, context) => {
+    await waitForDuration(1.25 * STRAGGLER_TIMEOUT_MS);
+    return honest.listTransitions!(request, context);
+  };
+  assert.equal((await readAccount({ ...honest, listTransitions })).height, 100);
+});
+
+/** Returns two archives of a chain whose first epoch ends at lastHeight. The hostile one has a forged commit at height 1. */
+async function serveArchives(lastHeight: number) {
+  const [successor, commits] = [await retired.replaceKey(signers[1], 0, lastHeight), [] as Uint8Array[]];
+  const getEpoch = (height: number) => (height > lastHeight ? successor : retired);
+  const getFields = (height: number) => ({ height, timeMs: RETIREMENT_MS, previousHash: commits[height - 2] && computeHash(Domain.commit, commits[height - 2]!) });
+  for (let height = 1; height <= lastHeight; height++) commits.push(retired.encodeCommit(getFields(height)));
+  const counts = { header: 0, forgery: 0 };
+  const honest: Service = {
+    ...serveTransitions(successor),
+    getCommitChain: async ({ height }) => ({ commitChain: await getEpoch(Number(height)).certifyCommit(getFields(Number(height))) }),
+    readBlocks: ({ range }) => {
+      const page = commits.slice(Number(range!.fromHeight) - 1, Number(range!.toHeight));
+      counts.header += page.length;
+      return { blocks: page.map((commit) => ({ commit })) };
+    },
+  };
+  const getCommitChain: Service["getCommitChain"] = async (request, context) => (
+    request.height === 1n && ++counts.forgery ? { commitChain: await retired.certifyCommit({ height: 1, timeMs: 1 }) } : honest.getCommitChain!(request, context));
+  return { honest, hostile: { ...honest, getCommitChain }, counts };
+}
+
+test("a commit near the end of a retired epoch needs no honest archive", async () => {
+  const { honest, hostile } = await serveArchives(300);
+  assert.equal((await createReader(honest).proveCommit(1, 33)).timeMs, RETIREMENT_MS);
+  await assert.rejects(createReader(hostile).proveCommit(1, 33), /no ancestor of the one at height 301/);
+  await assert.rejects(createReader({ ...hostile, readBlocks: () => ({}) }).proveCommit(1, 33), /needs the headers up to height 301/);
+  const getCommitChain: Service["getCommitChain"] = (request, context) => hostile.getCommitChain({ ...request, height: 1n }, context);
+  await assert.rejects(createReader({ ...hostile, getCommitChain }).proveCommit(1, 33), /starts at height 1, expected 301/);
+});
+
+test("one honest archive disproves a distant commit of retired keys", async () => {
+  const { honest, hostile, counts } = await serveArchives(LINK_DISTANCE + 1);
+  const prunedNode: Service = { ...honest, getCommitChain: () => Promise.reject(new ConnectError("pruned", Code.OutOfRange)) };
+  await createReader(honest, honest, prunedNode).proveCommit(1, 33);
+  assert.equal(counts.header, 0, "archives that agree need no link");
+  const reader = createReader(hostile, hostile, hostile, honest);
+  const commit = await reader.proveCommit(1, 33, reader.nodeSet.nodes.find(({ url }) => url.includes("node0")));
+  assert.ok(commit.timeMs === RETIREMENT_MS && counts.forgery > 0);
 });

@@ -20,6 +20,7 @@ interface CommitFields {
   readonly nextEpochHash?: Uint8Array;
   readonly outcomeRoot?: Uint8Array;
   readonly snapshotRoot?: Uint8Array;
+  readonly previousHash?: Uint8Array;
 }
 
 export const ZERO_HASH = new Uint8Array(HASH_BYTES);
@@ -47,20 +48,23 @@ export class EpochSigner {
 
   constructor(readonly index: number, readonly hash: Uint8Array, readonly signer: Signer, readonly transition: Uint8Array = new Uint8Array()) {}
 
-  async certifyCommit({ height, timeMs, era = this.index, nextEpochHash = this.hash, outcomeRoot = ZERO_HASH, snapshotRoot = ZERO_HASH }: CommitFields) {
-    const commit = concatBytes(
-      encodeUnsigned(8, height), ZERO_HASH, ZERO_HASH, outcomeRoot, encodeUnsigned(4, 2 ** 31 + (this.index > 0 ? 2 ** 30 : 0) + 1), encodeUnsigned(8, 0), snapshotRoot,
+  encodeCommit({ height, timeMs, nextEpochHash = this.hash, outcomeRoot = ZERO_HASH, snapshotRoot = ZERO_HASH, previousHash = ZERO_HASH }: CommitFields): Uint8Array {
+    return concatBytes(
+      encodeUnsigned(8, height), ZERO_HASH, previousHash, outcomeRoot, encodeUnsigned(4, 2 ** 31 + (this.index > 0 ? 2 ** 30 : 0) + 1), encodeUnsigned(8, 0), snapshotRoot,
       encodeUnsigned(8, timeMs), nextEpochHash, ZERO_HASH, new Uint8Array(SEAL_KEY_BYTES), ZERO_HASH, this.index > 0 ? encodeUnsigned(4, this.index) : new Uint8Array(),
     );
+  }
+
+  async certifyCommit(fields: CommitFields) {
+    const [commit, { era = this.index }] = [this.encodeCommit(fields), fields];
     const body = concatBytes(encodeUnsigned(8, era), ZERO_HASH, encodeUnsigned(4, 0), Uint8Array.of(1, 0), ZERO_HASH, ZERO_HASH, ZERO_HASH, computeHash(Domain.commit, commit));
     const unitId = computeHash(Domain.unitId, computeHash(Domain.body, EpochSigner.chainId, body), new Uint8Array(2 + 4), ZERO_HASH);
     const signature = await this.signer.sign(concatBytes(Uint8Array.of(Domain.unitSignature), unitId));
     return { commits: [], summitProof: new Uint8Array(), certificate: concatBytes(commit, Uint8Array.of(1, 0), body, new Uint8Array(2 + 1), ZERO_HASH, signature) };
   }
 
-  /** Ends the epoch at the height LAST_HEIGHT + index. changeBytes is the size of the changes, which a client skips. */
-  async replaceKey(signer: Signer, changeBytes = 0): Promise<EpochSigner> {
-    const height = LAST_HEIGHT + this.index;
+  /** Ends the epoch at height. changeBytes is the size of the changes, which a client skips. */
+  async replaceKey(signer: Signer, changeBytes = 0, height = LAST_HEIGHT + this.index): Promise<EpochSigner> {
     const step = concatBytes(
       ...[this.index + 1, height + 1, RETIREMENT_MS].map((value) => encodeUnsigned(8, value)), Uint8Array.of(0, 0, 1, 1), signer.publicKey, Uint8Array.of(1),
       encodePrefixed(new Uint8Array(changeBytes)),

@@ -73,7 +73,8 @@ func (b *Balance) Verify(network *chain.Network, commits map[chain.Height]*chain
 		return nil, err
 	}
 	if statement.Since = b.Opening.Time + 1; b.Opening.Time == 0 {
-		statement.Since = commits[b.Opening.Height+1].Time
+		// Entries omit the opening block, which can have the time of its successor.
+		statement.Since = max(commits[b.Opening.Height+1].Time, statement.Opening.Time+1)
 	}
 	account := statement.Opening
 	statement.Entries = make([]api.HistoryEntry, 0, len(b.Entries))
@@ -100,8 +101,14 @@ func (b *Balance) verifyHistory(network *chain.Network, commits map[chain.Height
 	if err == nil {
 		err = VerifyHistoryPositions(&earlier, &later, b.Entries)
 	}
+	derived := earlier
 	for index := 0; index < len(b.Entries) && err == nil; index++ {
 		err = VerifyHistoryEntry(network, commits[b.Entries[index].Height], b.Address, &b.Entries[index])
+		applyEntry(&derived, b.Address, &b.Entries[index], GetTransferFee(network, &b.Entries[index]))
+	}
+	// Retired keys may have signed the earlier state, from which the balances at the cutoffs follow.
+	if err == nil && derived.Balance != later.Balance {
+		err = fmt.Errorf("%w: the entries lead to the balance %d at height %d, expected %d", chain.ErrInvalid, derived.Balance, later.Height, later.Balance)
 	}
 	return earlier, later, err
 }

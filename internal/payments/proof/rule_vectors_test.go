@@ -18,6 +18,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof/accountprooftest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -159,6 +160,11 @@ func (b *vectorBuilder) addStatements() {
 	balance := proof.Balance{Address: address, EarlierState: earlier, State: later, Entries: page.Entries, Opening: &proof.Cutoff{Height: 2}, Closing: proof.Cutoff{Height: 3}}
 	second, third := b.readBlock(2).Commit, b.readBlock(3).Commit
 	b.addStatement("statement", true, &balance, rpctest.InitialBalance-6, second, third)
+	forged := accountprooftest.NewState(2, second.Time, []accountprooftest.Account{{Address: address, Balance: 1 << 40, EntryCount: 1}})
+	second.SnapshotRoot = forged.ComputeHash()
+	balance.EarlierState.Encoded, earlierErr = forged.ProveSnapshot(address)
+	testutil.RequireNoError(b.t, earlierErr)
+	b.addStatement("statement whose entries do not lead to its later state", false, &balance, 1<<40, second, third)
 	empty := proof.Balance{Address: address, State: later, Opening: &balance.Closing, Closing: balance.Closing}
 	b.addStatement("statement without the commit after its opening", false, &empty, rpctest.InitialBalance-13, third)
 }

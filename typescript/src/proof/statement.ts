@@ -72,6 +72,9 @@ export class StatementVerifier {
       const isInOrder = height <= later.height && (height - previous.height || index - previous.index) > 0;
       requireCondition(isInOrder, `the entry at height ${height}, index ${index} is repeated, out of order or out of range`);
     }
+    // Retired keys may have signed the earlier state, from which the balances at the cutoffs follow.
+    const derivedBalance = entries.reduce((balance, entry) => balance + entry.balanceChange, earlier.balance);
+    requireCondition(derivedBalance === later.balance, `the entries lead to the balance ${derivedBalance} at height ${later.height}, expected ${later.balance}`);
     const closing = this.#deriveState(file.closing, earlier, later, later, entries);
     const opening = file.opening === undefined ? undefined : this.#deriveState(file.opening, earlier, closing, earlier, entries);
     if (opening) this.#getCommit(opening.height + 1);
