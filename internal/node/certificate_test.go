@@ -47,7 +47,7 @@ func TestAPIFollowsARenewedCertificate(t *testing.T) {
 func TestChangelogBeginsWithTheReleaseVersion(t *testing.T) {
 	contents, err := os.ReadFile("../../CHANGELOG.md")
 	testutil.RequireNoError(t, err)
-	if _, releases, _ := strings.Cut(string(contents), "\n## "); !strings.HasPrefix(releases, ReleaseVersion) {
+	if _, releases, _ := strings.Cut(strings.Replace(string(contents), "\n## Unreleased\n", "", 1), "\n## "); !strings.HasPrefix(releases, ReleaseVersion) {
 		t.Errorf("the first release is %.20q, expected %s", releases, ReleaseVersion)
 	}
 }
