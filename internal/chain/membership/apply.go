@@ -15,6 +15,11 @@ type Context struct {
 	// Banned and Active are indexed by the validators of the block's epoch. Banned includes the bans that
 	// the block announces. Active marks those that have taken part recently.
 	Banned, Active []bool
+	// Faulty marks the banned validators and the known equivocators. It is nil in the check of a block of rules version 2.
+	Faulty []bool
+	// Suspended marks the validators that will not lead in the next era. It is nil in the check of a block. Only
+	// a proposer under rules version 2 sets it, because a later version limits the suspensions in the new set.
+	Suspended []bool
 }
 
 // Apply returns the state of the epoch after the block of context, which carries changes. The caller
@@ -98,8 +103,8 @@ func (d *draft) applyChange(change *Change) error {
 	if err := change.validateActions(); err != nil {
 		return err
 	}
-	if now := d.context.Time.ToSeconds(); now > change.ExpiresAt {
-		return refuse(CauseExpired, "it expired at %s, and the block time is %s", FormatSeconds(change.ExpiresAt), FormatSeconds(now))
+	if err := change.CheckExpiry(d.context.Time); err != nil {
+		return err
 	}
 	previousMembers := slices.Clone(d.Members)
 	for index := range change.Actions {
@@ -189,21 +194,34 @@ func (d *draft) updateMember(action *Action) error {
 	return nil
 }
 
-// checkActiveQuorum counts no new key, because nothing shows that its process runs.
+// checkActiveQuorum requires a set that can lead and finalize. It counts no new key as active, because nothing shows that its process runs.
 func (d *draft) checkActiveQuorum() error {
 	if d.isCertified {
 		return nil
 	}
-	var activeWeight, totalWeight chain.Weight
-	for _, member := range d.Members {
+	var activeWeight, leadingWeight, faultyWeight, totalWeight chain.Weight
+	for index, member := range d.Members {
 		totalWeight += member.Weight
+		// A rotated key inherits the evidence against its predecessor.
+		if index < len(d.context.Faulty) && d.context.Faulty[index] && !slices.Contains(d.cleanIndexes, index) {
+			faultyWeight += member.Weight
+		}
 		if index, found := d.Network.Validators.FindIndex(member.Key); found && d.context.Active[index] && !d.context.Banned[index] {
 			activeWeight += member.Weight
+			if d.context.Suspended == nil || !d.context.Suspended[index] {
+				leadingWeight += member.Weight
+			}
 		}
 	}
-	if 3*activeWeight <= 2*totalWeight {
+	switch {
+	case 3*activeWeight <= 2*totalWeight:
 		return refuse(CauseNoActiveQuorum, "the active validators that keep their keys would have weight %d of %d, expected more than two-thirds; "+
 			"change less weight at a time, or remove absent validators first", activeWeight, totalWeight)
+	case 100*faultyWeight >= chain.Weight(chain.NetworkThreshold)*totalWeight:
+		return refuse(CauseNoActiveQuorum, "the equivocators would have weight %d of %d, expected under %d%%; remove or reinstate banned validators first",
+			faultyWeight, totalWeight, chain.NetworkThreshold)
+	case 3*leadingWeight <= totalWeight:
+		return refuse(CauseNoActiveQuorum, "the active validators that are not suspended would have weight %d of %d, expected more than a third", leadingWeight, totalWeight)
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ type Change struct {
 	// ValidatorKey is set in an operator's change, which applies only while its validator has this
 	// consensus key. No key is used twice, so it prevents a replay as Sequence does.
 	ValidatorKey chain.PublicKey `json:"validator_key,omitzero"`
-	// ExpiresAt is the last block time at which the change applies, in Unix seconds.
+	// ExpiresAt is the last time at which the change applies, in Unix seconds. Validity uses the block time, and nodes also their clocks.
 	ExpiresAt uint64   `json:"expires_at"`
 	Actions   []Action `json:"actions"`
 	// Approvals are in ascending order of key.
@@ -50,6 +50,14 @@ func (c *Change) IsOperatorChange() bool { return c.ValidatorKey != zeroKey }
 // ComputeID returns the hash of chainID and of every field but Approvals.
 func (c *Change) ComputeID(chainID chain.Hash) chain.Hash {
 	return chain.HashParts(chain.DomainChange, chainID[:], c.appendContent(nil))
+}
+
+// CheckExpiry returns a *Refusal if the change has expired at now.
+func (c *Change) CheckExpiry(now chain.Timestamp) error {
+	if seconds := now.ToSeconds(); seconds > c.ExpiresAt {
+		return refuse(CauseExpired, "it expired at %s, and the time is %s", FormatSeconds(c.ExpiresAt), FormatSeconds(seconds))
+	}
+	return nil
 }
 
 func compareApproval(approval Approval, key chain.PublicKey) int {

@@ -6,6 +6,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus/leases"
+	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 )
 
 // activeRounds is the age up to which a cited unit shows that its creator takes part. It is part of rules version 2.
@@ -20,11 +21,13 @@ func (d *DAG) allowsChanges(round chain.Round) bool {
 // buildChangeContext returns what the changes of header depend on. standings are those after header, in the era's set.
 func (d *DAG) buildChangeContext(panorama *Panorama, header *chain.Block, standings []chain.Standing) membership.Context {
 	context := membership.Context{
-		Era: header.Era, Height: header.Height, Time: header.Time, Banned: make([]bool, len(standings)), Active: make([]bool, len(standings)),
+		Era: header.Era, Height: header.Height, Time: header.Time,
+		Banned: make([]bool, len(standings)), Active: make([]bool, len(standings)), Faulty: make([]bool, len(standings)),
 	}
 	for index, standing := range standings {
 		cited := d.GetCited(panorama, chain.ValidatorIndex(index))
 		context.Banned[index], context.Active[index] = standing.Banned, cited != nil && cited.Body.Round+activeRounds >= header.Round
+		context.Faulty[index] = standing.Banned || panorama.GetEntries()[index] == Faulty
 	}
 	return context
 }
@@ -32,7 +35,13 @@ func (d *DAG) buildChangeContext(panorama *Panorama, header *chain.Block, standi
 // AddChanges gives header, the block of a proposal with panorama, those of pending that it can carry. SetEraEnd follows.
 func (d *DAG) AddChanges(panorama *Panorama, header *chain.Block, pending []*membership.Change) {
 	if len(pending) != 0 && d.allowsChanges(header.Round) {
-		context := d.buildChangeContext(panorama, header, d.computeNextStandings(panorama.Majority, header))
+		standings := d.computeNextStandings(panorama.Majority, header)
+		context := d.buildChangeContext(panorama, header, standings)
+		if d.Start.Rules < chain.RulesVersion3 {
+			for _, standing := range standings {
+				context.Suspended = append(context.Suspended, standing.Suspension > 0)
+			}
+		}
 		header.Changes = membership.EncodeChanges(membership.GetState(d.Network).SelectChanges(pending, context))
 	}
 }
@@ -43,7 +52,11 @@ func (d *DAG) applyChanges(panorama *Panorama, header *chain.Block) (*membership
 	if err != nil {
 		return nil, err
 	}
-	next, err := membership.GetState(d.Network).Apply(changes, d.buildChangeContext(panorama, header, header.NextStandings))
+	context := d.buildChangeContext(panorama, header, header.NextStandings)
+	if d.Start.Rules < chain.RulesVersion3 {
+		context.Faulty = nil
+	}
+	next, err := membership.GetState(d.Network).Apply(changes, context)
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +71,9 @@ func (d *DAG) applyChanges(panorama *Panorama, header *chain.Block) (*membership
 		case slices.Contains(network.RotatedIndexes, index):
 			standings[index] = header.NextStandings[index]
 		}
+	}
+	if d.Start.Rules >= chain.RulesVersion3 {
+		schedule.LimitSuspensions(network.Validators, standings)
 	}
 	header.NextStandings, header.NextLeases, header.NextEpochHash = standings, nextLeases, network.EpochHash
 	return next, nil

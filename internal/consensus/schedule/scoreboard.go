@@ -172,15 +172,12 @@ func (s *Schedule) countSuspensionPeriods(lastBlock *chain.Block) uint8 {
 }
 
 // updateStandings judges the remaining rounds and sets the strikes and suspensions of the next era
-// in standings, which has its bans. The validators with the most strikes are suspended first.
+// in standings, which has its bans.
 func (b *Scoreboard) updateStandings(standings []chain.Standing) {
 	lastBlock := b.blocks[len(b.blocks)-1]
 	for b.nextRound < lastBlock.Round {
 		b.judgeNextRound()
 	}
-	validators := b.schedule.network.Validators
-	var excludedWeight chain.Weight
-	var candidates []int
 	elapsedCount := b.schedule.countSuspensionPeriods(lastBlock)
 	for index := range standings {
 		standing := &standings[index]
@@ -192,6 +189,18 @@ func (b *Scoreboard) updateStandings(standings []chain.Standing) {
 		}
 		if standing.Banned {
 			*standing = chain.Standing{Banned: true}
+		}
+	}
+	LimitSuspensions(b.schedule.network.Validators, standings)
+}
+
+// LimitSuspensions ends the suspensions in standings that, with the bans, exceed a third of the weight of validators.
+// The validators with the most strikes stay suspended first.
+func LimitSuspensions(validators *chain.ValidatorSet, standings []chain.Standing) {
+	var excludedWeight chain.Weight
+	var candidates []int
+	for index, standing := range standings {
+		if standing.Banned {
 			excludedWeight += validators.Weights[index]
 		} else if standing.Suspension > 0 {
 			candidates = append(candidates, index)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -22,7 +23,7 @@ const (
 
 // Change is one membership change. It is submitted from Start on, once the changes before it are applied or skipped.
 // It is skipped if its nodes are in no state for it, or if the honest validators that keep their keys and
-// their data would be no quorum.
+// their data would be no quorum, or the attackers would reach the network threshold.
 type Change struct {
 	Start time.Duration
 	Kind  membership.Kind
@@ -102,20 +103,42 @@ func (r *run) buildChange(change Change) *membership.Change {
 	return membershiptest.BuildChange(state, actions...)
 }
 
-// keepsQuorum reports whether the validators that are honest and lose no data could apply change, and are a quorum afterwards.
+// keepsQuorum reports whether the set after change meets the assumptions of the liveness promise. The validators that are honest,
+// lose no data and keep their keys are a quorum, and the attackers, exposed or not, stay below the network threshold.
+// It computes the weights itself, so that the run also tests the nodes' check of a change.
 func (r *run) keepsQuorum(change *membership.Change) bool {
 	state := membership.GetState(r.latest)
-	context := membershiptest.BuildContext(state, testkit.StartTime.Add(r.now+time.Hour))
-	isReliable := func(subject *node) bool {
-		return subject.isHonest() && !slices.ContainsFunc(r.scenario.Faults, func(fault Fault) bool {
-			return fault.losesData() && slices.Contains(fault.Nodes, int(subject.id))
-		})
+	_, err := state.Apply([]*membership.Change{change}, membershiptest.BuildContext(state, testkit.StartTime.Add(r.now+time.Hour)))
+	if refusal, found := errors.AsType[*membership.Refusal](err); found && refusal.Cause != membership.CauseNoActiveQuorum {
+		return false
 	}
-	for index, key := range r.latest.Validators.Keys {
-		context.Active[index] = key != chain.VacantKey && isReliable(r.keyHolders[key])
+	members := map[string]membership.Member{}
+	for _, member := range state.Members {
+		members[member.Name] = member
 	}
-	_, err := state.Apply([]*membership.Change{change}, context)
-	return err == nil
+	for _, action := range change.Actions {
+		member := members[action.Name]
+		members[action.Name] = membership.Member{Key: cmp.Or(action.Key, member.Key), Weight: cmp.Or(action.Weight, member.Weight)}
+		if action.Kind == membership.RemoveValidator || action.Kind == membership.Leave {
+			delete(members, action.Name)
+		}
+	}
+	var totalWeight, reliableWeight, hostileWeight chain.Weight
+	for _, member := range members {
+		if member.Weight == 0 {
+			continue
+		}
+		totalWeight += member.Weight
+		holder := r.keyHolders[member.Key]
+		_, keepsKey := r.latest.Validators.FindIndex(member.Key)
+		losesData := slices.ContainsFunc(r.scenario.Faults, func(fault Fault) bool { return fault.losesData() && slices.Contains(fault.Nodes, int(holder.id)) })
+		if keepsKey && !holder.isHonest() {
+			hostileWeight += member.Weight
+		} else if keepsKey && !losesData {
+			reliableWeight += member.Weight
+		}
+	}
+	return 3*reliableWeight > 2*totalWeight && 100*hostileWeight < chain.Weight(chain.NetworkThreshold)*totalWeight
 }
 
 // advanceChanges submits the next change to a random honest node, until all are applied or skipped.
