@@ -15,6 +15,8 @@ const MinEvidenceSize = 2 * (HeaderBodySize + MinHeaderFieldsSize)
 // creator and sequence. First has the lower id.
 type Evidence struct {
 	First, Second *Header
+	// signer is nil, or the key that BindSigner has recorded. It is not encoded.
+	signer *PublicKey
 }
 
 // NewEvidence orders and copies two conflicting headers, so that the evidence
@@ -50,11 +52,17 @@ func (e *Evidence) GetKey(network *Network) *PublicKey {
 	return network.FindByEra(e.GetEra()).Validators.GetKey(e.GetValidator())
 }
 
+// BindSigner returns a copy of evidence that was verified in network, which applies in no epoch that would accuse another key.
+// The equivocator chooses the era of the headers, and can name one in which its index has the key of its successor.
+func (e *Evidence) BindSigner(network *Network) *Evidence {
+	return &Evidence{First: e.First, Second: e.Second, signer: e.GetKey(network)}
+}
+
 // AppliesIn reports whether the evidence is against a key of the epoch network, or against one that an operator
 // has just rotated. So a rotation is no escape from a ban, and a key that leaks later bans nobody.
 func (e *Evidence) AppliesIn(network *Network) bool {
 	key, validator := *e.GetKey(network), e.GetValidator()
-	return key != VacantKey && (key == *network.Validators.GetKey(validator) ||
+	return key != VacantKey && (e.signer == nil || *e.signer == key) && (key == *network.Validators.GetKey(validator) ||
 		(slices.Contains(network.RotatedIndexes, validator) && key == network.Previous.Validators.Keys[validator]))
 }
 

@@ -105,6 +105,12 @@ func (e *eventLog) listEvidence() []*chain.Evidence {
 	return slices.Clone(e.evidence)
 }
 
+func (e *eventLog) removeRetiredEvidence(network *chain.Network) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.evidence = slices.DeleteFunc(e.evidence, func(evidence *chain.Evidence) bool { return !evidence.AppliesIn(network) })
+}
+
 // snapshot is a copy of the replica's status.
 type snapshot struct {
 	time   time.Time
@@ -149,6 +155,7 @@ func (i *inspector) getLatest() *snapshot {
 func (n *node) publishSnapshot() {
 	next := &snapshot{time: time.Now(), status: n.replica.GetStatus(), validators: n.replica.GetValidatorViews(n.getTime()), superseded: make(chan struct{})}
 	next.network = n.replica.GetNetwork()
+	n.events.removeRetiredEvidence(next.network)
 	next.listPeers = sync.OnceValue(func() []mesh.PeerStats {
 		// The mesh may be in a later epoch by now.
 		return slices.DeleteFunc(n.mesh.ListPeers(), func(peer mesh.PeerStats) bool {

@@ -106,7 +106,7 @@ func (r *Replica) replaceNetwork() {
 	r.buildPeerComponents()
 	r.aggregation.sealer.SetValidators(r.validators)
 	r.aggregation.aggregator = aggregation.NewAggregator(r.validators, aggregationGroupSize)
-	r.forgetRetiredKeys(previous)
+	r.forgetRetiredKeys()
 	r.traffic, r.peakForks = keepByKey(r.traffic, previous, network), keepByKey(r.peakForks, previous, network)
 	r.subscription.pausedUntil = keepByKey(r.subscription.pausedUntil, previous, network)
 	r.subscription.singleCopyUntil = keepByKey(r.subscription.singleCopyUntil, previous, network)
@@ -139,8 +139,7 @@ func keepByKey[Value any](values []Value, previous, network *chain.Network) []Va
 }
 
 // forgetRetiredKeys removes the headers and the evidence that say nothing about the keys of the current epoch.
-// previous is the epoch in which the evidence was valid, or nil if that is unknown.
-func (r *Replica) forgetRetiredKeys(previous *chain.Network) {
+func (r *Replica) forgetRetiredKeys() {
 	network := r.config.Network
 	headers := make([]*chain.Header, r.validators.Len())
 	for _, header := range r.highestHeaders {
@@ -148,11 +147,7 @@ func (r *Replica) forgetRetiredKeys(previous *chain.Network) {
 			headers[header.Creator] = header
 		}
 	}
-	isRetired := func(evidence *chain.Evidence) bool {
-		// Headers that name a future era have been checked against the key of an earlier epoch.
-		isVerified := previous != nil && *evidence.GetKey(previous) == *evidence.GetKey(network)
-		return !evidence.AppliesIn(network) || (!isVerified && evidence.Verify(network, r.config.Verifier) != nil)
-	}
+	isRetired := func(evidence *chain.Evidence) bool { return !evidence.AppliesIn(network) }
 	reported := slices.DeleteFunc(slices.Clone(r.evidence[:r.reports.evidenceCount]), isRetired)
 	unreported := slices.DeleteFunc(slices.Clone(r.evidence[r.reports.evidenceCount:]), isRetired)
 	r.highestHeaders, r.evidence, r.reports.evidenceCount = headers, append(reported, unreported...), len(reported)
@@ -161,7 +156,7 @@ func (r *Replica) forgetRetiredKeys(previous *chain.Network) {
 // skipEarlierEpochs performs step 4 in memory, for a validator whose log is of an earlier epoch. bindLog makes that durable.
 func (r *Replica) skipEarlierEpochs() {
 	r.retireDAG()
-	r.forgetRetiredKeys(nil)
+	r.forgetRetiredKeys()
 	r.checkpoint, r.isLogOutdated = selectLaterCheckpoint(r.checkpoint, r.config.Epochs.GetCheckpoint()), true
 	r.createCore(nil)
 }

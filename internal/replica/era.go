@@ -220,7 +220,9 @@ func (r *Replica) retireDAG() {
 		r.peakForks[validator] = max(r.peakForks[validator], graph.CountForks(validator))
 	}
 	for _, evidence := range r.core.ListEvidence() {
-		r.addEvidence(evidence)
+		if r.isNewAndAuthentic(evidence) {
+			r.addEvidence(evidence)
+		}
 	}
 	r.noteHalt()
 }

@@ -49,19 +49,44 @@ func (r *Replica) findEvidence(validator chain.ValidatorIndex) *chain.Evidence {
 	return r.evidence[index]
 }
 
-// addEvidence reports whether evidence is the first against its validator, and holds it only then.
+// isNewAndAuthentic checks evidence from a block, a log or a retired core, which may have been verified in another epoch.
+func (r *Replica) isNewAndAuthentic(evidence *chain.Evidence) bool {
+	return r.findEvidence(evidence.GetValidator()) == nil && evidence.AppliesIn(r.config.Network) && evidence.Verify(r.config.Network, r.config.Verifier) == nil
+}
+
+// bindLoggedEvidence keeps the records of the replayed log that a key of the current epoch has signed.
+func (r *Replica) bindLoggedEvidence() {
+	logged := r.evidence
+	r.evidence = nil
+	for _, evidence := range logged {
+		if r.isNewAndAuthentic(evidence) {
+			r.evidence = append(r.evidence, evidence.BindSigner(r.config.Network))
+		}
+	}
+}
+
+// removeFalseBan removes a logged record that accuses the log's own key, but that another key has signed. Release 0.5.0 logged those.
+// The core of the log needs any other record for the replay of its units.
+func (r *Replica) removeFalseBan() {
+	network := r.config.Network.FindByEra(getEraAfter(r.checkpoint))
+	r.evidence = slices.DeleteFunc(r.evidence, func(evidence *chain.Evidence) bool {
+		return *evidence.GetKey(network) == r.loggedKey && evidence.Verify(network, r.config.Verifier) != nil
+	})
+}
+
+// addEvidence takes evidence that is verified in the current epoch. It reports whether that is the first against its validator, and holds it only then.
 func (r *Replica) addEvidence(evidence *chain.Evidence) bool {
 	isNew := r.findEvidence(evidence.GetValidator()) == nil
 	if isNew {
-		r.evidence = append(r.evidence, evidence)
+		r.evidence = append(r.evidence, evidence.BindSigner(r.config.Network))
 		r.config.Logger.Warn("recorded an equivocation", "validator", evidence.GetValidator(), "era", evidence.GetEra())
 	}
 	return isNew
 }
 
-// logEvidence durably adds verified evidence, unless its key has left the set.
+// logEvidence durably adds evidence, unless its key has left the set.
 func (r *Replica) logEvidence(evidence *chain.Evidence) {
-	if r.err == nil && evidence.AppliesIn(r.config.Network) && r.addEvidence(evidence) {
+	if r.err == nil && r.isNewAndAuthentic(evidence) && r.addEvidence(evidence) {
 		r.log.Append(evidence.Append([]byte{recordEvidence}))
 		r.syncLog()
 	}

@@ -159,6 +159,7 @@ func (r *Replica) replayRecord(record []byte, home *loggedHome) error {
 		if err := r.readEraRecord(reader, home); err != nil {
 			return err
 		}
+		r.removeFalseBan()
 		r.createCore(nil)
 		return nil
 	case r.core == nil:
@@ -206,7 +207,7 @@ func (r *Replica) openLog() error {
 	}
 	if !r.isValidator {
 		r.core, r.observerHome = nil, home
-		r.forgetRetiredKeys(nil)
+		r.forgetRetiredKeys()
 		return nil
 	}
 	if r.log == nil {
@@ -236,11 +237,8 @@ func (r *Replica) replayLog() (signing.Home, error) {
 	}
 	r.log, r.syncedHeights, r.logIdentity = log, r.finalHeights, home.files
 	r.logBytes.Store(log.GetSize())
-	for _, evidence := range r.core.ListEvidence() {
-		if r.findEvidence(evidence.GetValidator()) == nil {
-			r.evidence = append(r.evidence, evidence)
-		}
-	}
+	r.evidence = append(r.evidence, r.core.ListEvidence()...)
+	r.bindLoggedEvidence()
 	isCopy, err := r.getLogFiles().isCopyOf(home.files)
 	if isCopy = isCopy || (r.isValidator && home.files != logIdentity{} && log.WasOverwritten()); isCopy || home.hasMoved {
 		r.noteLostHeights()
