@@ -127,7 +127,7 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 		}
 		// A refusal as replayed may be about this very change, so the history is read after it.
 		updateErr := governed.updateHistory()
-		// A change that a node has accepted stays pending while validators are absent, and applies when they return.
+		// A change that a validator has accepted stays pending while others are absent, and applies when they return.
 		refusal, isRefused := errors.AsType[*membership.Refusal](submitErr)
 		if epoch := governed.findChange(id); epoch != nil {
 			return errors.Join(i.printChange(file.ChainID, &file.Change, epoch), i.waitForSpends(governed, &file.Change, epoch))
@@ -141,8 +141,11 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 		case <-ctx.Done():
 		}
 	}
-	return errors.Join(fmt.Errorf("change %s has not taken effect yet, but can until %s; submitting it again is safe: %w",
-		id, membership.FormatSeconds(file.ExpiresAt), context.Cause(ctx)), lastErr)
+	outlook := "but can until %s; submitting it again is safe"
+	if file.CheckExpiry(types.NewTimestamp(time.Now())) != nil {
+		outlook = "and does so only if validators voted for it before its expiry at %s"
+	}
+	return errors.Join(fmt.Errorf("change %s has not taken effect yet, "+outlook+": %w", id, membership.FormatSeconds(file.ExpiresAt), context.Cause(ctx)), lastErr)
 }
 
 // explainDelay returns an error if the validators that a node sees as active are too few for change. An observer accepts it anyway.
@@ -158,6 +161,7 @@ func (g *governedChain) explainDelay(change *membership.Change) error {
 			now.Banned[index], now.Active[index] = validator.IsBanned, validator.IsActive
 		}
 	}
+	now.Faulty = now.Banned
 	_, err = state.Apply([]*membership.Change{change}, now)
 	if refusal, found := errors.AsType[*membership.Refusal](err); found && refusal.Cause == membership.CauseNoActiveQuorum {
 		return fmt.Errorf("it waits with %s: %s", refusal.Cause, refusal.Detail)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 )
 
@@ -33,6 +34,16 @@ func (c *Core) isAheadOfClock(proposal *dag.Unit) bool {
 	return votesForNewBlock(proposal) && block.Time > block.Parent.Time &&
 		block.Time > c.config.Host.GetWallTime().Add(MaxClockLead) &&
 		!c.validators.ExceedsOneThird(c.sumSupportingWeight(block))
+}
+
+// hasExpiredChange reports whether proposal votes for a new block with a change that has expired by the local clock, and that no
+// honest validator is known to accept. The block's time cannot show that, since it may be the parent's from before a stall.
+func (c *Core) hasExpiredChange(proposal *dag.Unit) bool {
+	block := proposal.Vote
+	return block.NextEpoch != nil && votesForNewBlock(proposal) &&
+		slices.ContainsFunc(block.NextEpoch.Changes, func(change *membership.Change) bool {
+			return change.CheckExpiry(c.config.Host.GetWallTime().Add(-MaxClockLead)) != nil
+		}) && !c.validators.ExceedsOneThird(c.sumSupportingWeight(block))
 }
 
 // findVoteHolder returns the next leader, which collects the votes for this round's proposal, if the node's own clock

@@ -179,7 +179,7 @@ func (c *Core) listNewCollectors() []chain.ValidatorIndex {
 // collectors, and those that over a third of the weight, and so an honest validator, has cited.
 func (c *Core) listEligibleProposals(round chain.Round, collectors []chain.ValidatorIndex) (eligible []*dag.Unit) {
 	for _, proposal := range c.proposals[round] {
-		if c.graph.IsFaulty(proposal.Creator) || c.isUnconfirmable(proposal) || c.isAheadOfClock(proposal) {
+		if c.graph.IsFaulty(proposal.Creator) || c.isUnconfirmable(proposal) || c.isAheadOfClock(proposal) || c.hasExpiredChange(proposal) {
 			continue
 		}
 		if (slices.Contains(collectors, proposal.Creator) && !c.exceedsComplaintLimit(proposal)) ||

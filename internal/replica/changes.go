@@ -15,53 +15,76 @@ import (
 const (
 	// kindChange is followed by one membership change.
 	kindChange = transport.KindEpochs + 2
-	// The node that took a change from a client sends it to all validators, and then to changeRepeatCount of them in each interval.
-	changeRepeatInterval, changeRepeatCount = time.Second, 8
 	// changeBytesPerToken converts the size of a change to signature checks. It covers the checks of its keys too.
 	changeBytesPerToken = 32
 	// observerChangeRate limits those tokens for all observers together.
 	observerChangeRate = 2000
+	// observerChangeTimeout is the time within which an observer passes a submission to its validators, once. It repeats
+	// nothing, because it cannot tell whether they have refused the change.
+	observerChangeTimeout = 5 * time.Second
 )
+
+// pendingChange is a change whose signatures are checked.
+type pendingChange struct {
+	*membership.Change
+	// message is kindChange and the encoding of the change.
+	message []byte
+	// isSubmitted is set if a client or an observer of this node has sent the change, last at submittedAt.
+	isSubmitted bool
+	submittedAt time.Duration
+	// isUnsent marks the validators to which the change is due.
+	isUnsent map[transport.PeerID]bool
+	wasSent  bool
+}
 
 // changePool holds the membership changes that apply in the current epoch and wait for a block: one of
 // the governance keys, which comes first, and one of each operator. Each validator proposes them in its own turn.
+//
+// A refusal must be final. So a node never refuses a change that it holds, and each validator gets those that the others hold.
 type changePool struct {
-	pending []*membership.Change
-	// submitted are those of pending that this node's clients or observers have sent.
-	submitted      []*membership.Change
-	repeatAt       time.Duration
+	pending        []*pendingChange
+	checkedEra     chain.Era
 	observerBudget tokenbucket.Bucket
+	changeRelay
 }
 
 func newChangePool() changePool {
 	return changePool{observerBudget: tokenbucket.New(observerChangeRate, 2*membership.MaxChangesSize/changeBytesPerToken)}
 }
 
-func (h host) ListChanges() []*membership.Change { return h.changes.pending }
+// ListChanges omits the changes that have expired by the clock. After a stall, the time of the next block can be far older.
+func (h host) ListChanges() (changes []*membership.Change) {
+	for _, held := range h.changes.pending {
+		if held.CheckExpiry(h.config.GetWallTime()) == nil {
+			changes = append(changes, held.Change)
+		}
+	}
+	return changes
+}
 
-// findRival returns the pending change with the authority of change, or nil.
-func (p *changePool) findRival(change *membership.Change) *membership.Change {
-	index := slices.IndexFunc(p.pending, func(held *membership.Change) bool { return held.ValidatorKey == change.ValidatorKey })
+// findChange returns the pending change with that encoding, or nil.
+func (p *changePool) findChange(encoded []byte) *pendingChange {
+	index := slices.IndexFunc(p.pending, func(held *pendingChange) bool { return bytes.Equal(held.message[1:], encoded) })
 	if index < 0 {
 		return nil
 	}
 	return p.pending[index]
 }
 
-// addChange replaces the rival of change. So an authority can correct a change that no leader can propose.
-func (p *changePool) addChange(change *membership.Change) {
-	rival := p.findRival(change)
-	p.removeChanges(func(held *membership.Change) bool { return held == rival })
+// addChange replaces the pending change with the same authority. So that can correct a change that no leader can propose.
+func (p *changePool) addChange(change *membership.Change) *pendingChange {
+	added := &pendingChange{Change: change, message: change.Append([]byte{kindChange}), isUnsent: map[transport.PeerID]bool{}}
+	p.removeChanges(func(held *pendingChange) bool { return held.ValidatorKey == change.ValidatorKey })
 	if change.IsOperatorChange() {
-		p.pending = append(p.pending, change)
+		p.pending = append(p.pending, added)
 	} else {
-		p.pending = slices.Insert(p.pending, 0, change)
+		p.pending = slices.Insert(p.pending, 0, added)
 	}
+	return added
 }
 
-func (p *changePool) removeChanges(isRemoved func(*membership.Change) bool) {
+func (p *changePool) removeChanges(isRemoved func(*pendingChange) bool) {
 	p.pending = slices.DeleteFunc(p.pending, isRemoved)
-	p.submitted = slices.DeleteFunc(p.submitted, func(change *membership.Change) bool { return !slices.Contains(p.pending, change) })
 }
 
 // buildChangeContext describes the next block as if every unbanned validator were active.
@@ -74,6 +97,7 @@ func (r *Replica) buildChangeContext() membership.Context {
 	for index, standing := range r.getStandings() {
 		context.Banned[index] = standing.Banned
 	}
+	context.Faulty = context.Banned
 	return context
 }
 
@@ -82,70 +106,69 @@ func (r *Replica) checkChange(change *membership.Change, context membership.Cont
 	return err
 }
 
-// removeOutdatedChanges follows a change of the epoch, which has applied some changes and made others inapplicable.
-func (r *Replica) removeOutdatedChanges() {
-	context := r.buildChangeContext()
-	r.changes.removeChanges(func(change *membership.Change) bool { return r.checkChange(change, context) != nil })
-}
-
-// SubmitChange passes a client's change, whose signatures the caller has checked, to the leaders until it is applied
-// or can no longer be. An error is a *membership.Refusal. Call Advance afterwards.
-func (r *Replica) SubmitChange(now time.Duration, change *membership.Change) error {
-	r.now = now
+// checkSubmission checks a change from a client or an observer by the node's clock, and by the activity that it sees.
+func (r *Replica) checkSubmission(change *membership.Change) error {
 	context := r.buildChangeContext()
 	// An observer sees only the validators that complete its certificates first.
 	if r.isRunning && !r.core.IsBehind() {
-		for index, view := range r.GetValidatorViews(now) {
-			context.Active[index] = view.IsActive
+		for index := range context.Active {
+			context.Active[index] = r.core.GetValidatorView(chain.ValidatorIndex(index)).IsActive
 		}
 	}
 	if err := r.checkChange(change, context); err != nil {
 		return err
 	}
-	r.spreadChange(change)
-	return nil
+	return change.CheckExpiry(r.config.GetWallTime())
 }
 
-func (r *Replica) spreadChange(change *membership.Change) {
-	r.changes.addChange(change)
-	r.changes.submitted, r.changes.repeatAt = append(r.changes.submitted, change), r.now+changeRepeatInterval
-	r.sendChange(change, r.validators.Len())
+// removeOutdatedChanges follows a change of the era, whose epoch or bans have applied some changes and made others inapplicable.
+func (r *Replica) removeOutdatedChanges() {
+	context := r.buildChangeContext()
+	r.changes.checkedEra = context.Era
+	r.changes.removeChanges(func(held *pendingChange) bool { return r.checkChange(held.Change, context) != nil })
 }
 
-func (r *Replica) sendChange(change *membership.Change, peerCount int) {
-	message := change.Append([]byte{kindChange})
-	for _, index := range r.random.Perm(r.validators.Len()) {
-		if peer := transport.PeerID(index); peerCount > 0 && peer != r.getSelfID() && r.config.Transport.IsConnected(peer) {
-			r.config.Transport.Send(peer, transport.LaneLive, message)
-			peerCount--
+// isChangePending reports whether change, with any signatures, is in the pool or in the block that the node votes for.
+func (r *Replica) isChangePending(change *membership.Change) bool {
+	chainID := r.config.Network.ChainID
+	id := change.ComputeID(chainID)
+	isEqual := func(other *membership.Change) bool {
+		return other.ValidatorKey == change.ValidatorKey && other.ComputeID(chainID) == id
+	}
+	if r.isRunning {
+		if head := r.core.GetHead(); head != nil && head.NextEpoch != nil && slices.ContainsFunc(head.NextEpoch.Changes, isEqual) {
+			return true
 		}
 	}
+	return slices.ContainsFunc(r.changes.pending, func(held *pendingChange) bool { return isEqual(held.Change) })
 }
 
-// repeatChanges also removes the expired changes.
-func (r *Replica) repeatChanges() {
-	if len(r.changes.pending) == 0 || !r.hasReached(r.changes.repeatAt) {
-		return
+// SubmitChange passes a client's change, whose signatures the caller has checked, to the leaders. A validator does so
+// until it is applied or can no longer be. An error is a *membership.Refusal. Call Advance afterwards.
+func (r *Replica) SubmitChange(now time.Duration, change *membership.Change) error {
+	r.now = now
+	if held := r.changes.findChange(change.Append(nil)); held != nil {
+		r.spreadChange(held)
+	} else if err := r.checkSubmission(change); err == nil {
+		r.spreadChange(r.changes.addChange(change))
+	} else if !r.isChangePending(change) {
+		return err
 	}
-	blockTime := r.config.Store.GetLastCommit().Time.ToSeconds()
-	r.changes.removeChanges(func(change *membership.Change) bool { return change.ExpiresAt < blockTime })
-	for _, change := range r.changes.submitted {
-		r.sendChange(change, changeRepeatCount)
-	}
-	r.changes.repeatAt = r.now + changeRepeatInterval
-	r.deadline = min(r.deadline, r.changes.repeatAt)
+	return nil
 }
 
 // handleChange takes a change from a validator, or from an observer, for which this node then spreads it.
 func (r *Replica) handleChange(peer transport.PeerID, encoded []byte) {
-	cost, isFromValidator := 1+len(encoded)/changeBytesPerToken, int(peer) < r.validators.Len()
-	isHeld := func(held *membership.Change) bool { return bytes.Equal(held.Append(nil), encoded) }
-	switch {
-	case !r.isValidator && isFromValidator:
+	cost, isFromValidator := countChangeTokens(encoded), int(peer) < r.validators.Len()
+	switch held := r.changes.findChange(encoded); {
+	case isFromValidator && (!r.isValidator || held != nil):
 		return
 	case isFromValidator && !r.chargeWork(chain.ValidatorIndex(peer), cost):
 		return
 	case !isFromValidator && !r.changes.observerBudget.TryTakeTokens(r.now, int64(cost)):
+		return
+	case held != nil:
+		r.spreadChange(held)
 		return
 	}
 	changes, err := membership.DecodeChanges(encoded)
@@ -153,19 +176,16 @@ func (r *Replica) handleChange(peer transport.PeerID, encoded []byte) {
 		err = fmt.Errorf("%w: the message has %d changes, expected 1", chain.ErrInvalid, len(changes))
 	}
 	if err == nil {
-		change := changes[0]
 		// Its sender may have another block time or other standings, so a refusal is no fault.
-		if rival := r.changes.findRival(change); (rival != nil && isHeld(rival)) || r.checkChange(change, r.buildChangeContext()) != nil {
+		// A validator has accepted the change, so this node holds it whoever is active.
+		if isFromValidator && r.checkChange(changes[0], r.buildChangeContext()) != nil || !isFromValidator && r.checkSubmission(changes[0]) != nil {
 			return
 		}
-		err = change.VerifySignatures(r.config.Network.ChainID, r.config.Verifier)
+		err = changes[0].VerifySignatures(r.config.Network.ChainID, r.config.Verifier)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		r.penalizePeer(peer, fmt.Errorf("membership change: %w", err))
-	case isFromValidator:
-		r.changes.addChange(changes[0])
-	default:
-		r.spreadChange(changes[0])
+	} else if added := r.changes.addChange(changes[0]); !isFromValidator {
+		r.spreadChange(added)
 	}
 }

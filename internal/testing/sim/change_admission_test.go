@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/chain/membership/membershiptest"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+)
+
+// submitChange returns the cause of the refusal, or "".
+func (n *node) submitChange(change *membership.Change) membership.Cause {
+	defer n.scheduleBatchEnd()
+	if refusal, found := errors.AsType[*membership.Refusal](n.replica.SubmitChange(n.getLocalTime(), change)); found {
+		return refusal.Cause
+	}
+	return ""
+}
+
+// newGovernedScenario has governance keys, which only a scenario with a change gets. The addition of a member is skipped.
+func newGovernedScenario(validatorCount int) *Scenario {
+	scenario := newLongEraScenario(validatorCount)
+	scenario.AddChange(Change{Kind: membership.AddValidator, Nodes: []int{0}})
+	return scenario
+}
+
+func (r *run) buildRemoval(index int) *membership.Change {
+	return membershiptest.BuildChange(membership.GetState(r.latest), membership.Action{Kind: membership.RemoveValidator, Name: membershiptest.GetName(index)})
+}
+
+func TestRefusedChangeNeverApplies(t *testing.T) {
+	t.Parallel()
+	scenario := newGovernedScenario(4)
+	observer := scenario.AddJoiner()
+	scenario.MinDuration, scenario.Faults = 20*time.Second, []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: 3 * time.Second, Duration: 6 * time.Second}}
+	scenario.script = func(r *run) {
+		for at, entry := range map[time.Duration]int{8 * time.Second: observer, 8500 * time.Millisecond: 0} {
+			r.runAt(at, func() {
+				if cause := r.nodes[entry].submitChange(r.buildRemoval(2)); (cause == membership.CauseNoActiveQuorum) != (entry != observer) {
+					t.Errorf("node %d returns the cause %q, expected a refusal only at the validator", entry, cause)
+				}
+			})
+		}
+	}
+	result := runChecked(t, scenario)
+	requireFault(t, result, FaultKill)
+	requireEpoch(t, result, 0)
+}
+
+// Validator 1 has accepted the change while validator 3 was active. Validator 0 then restarts, which empties its pool.
+func TestPendingChangeIsRefusedByNoValidator(t *testing.T) {
+	t.Parallel()
+	scenario := newGovernedScenario(7)
+	joiner := scenario.AddJoiner()
+	scenario.MinDuration, scenario.Faults = 25*time.Second, []Fault{
+		{Kind: FaultKill, Nodes: []int{3}, Start: 3 * time.Second, Duration: 14 * time.Second},
+		{Kind: FaultKill, Nodes: []int{0}, Start: 6 * time.Second, Duration: time.Second},
+	}
+	scenario.script = func(r *run) {
+		// Six of the nine weight units are active without validator 3.
+		addition := r.buildChange(Change{Kind: membership.AddValidator, Nodes: []int{joiner}, Value: 2 * uint64(scenario.Nodes[0].Weight)})
+		r.runAt(5500*time.Millisecond, func() {
+			for _, receiver := range []*node{r.nodes[0], r.nodes[2]} {
+				r.sendMessage(r.nodes[1], receiver, addition.Append([]byte{transport.KindEpochs + 2}))
+			}
+		})
+		r.runAt(15*time.Second, func() {
+			for _, entry := range []*node{r.nodes[0], r.nodes[2]} {
+				if cause := entry.submitChange(addition); cause != "" || r.latest.Epoch != 0 {
+					t.Errorf("node %d returns the cause %q in epoch %d, expected none in epoch 0", entry.id, cause, r.latest.Epoch)
+				}
+			}
+		})
+	}
+	requireEpoch(t, runChecked(t, scenario), 1)
+}
+
+// The first blocks after a stall can repeat the time from before it.
+func TestChangeThatExpiresInAStallNeverApplies(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		submissionTime, clockError time.Duration
+		expectedCause              membership.Cause
+	}{
+		"first submission after the expiry": {10 * time.Second, 0, membership.CauseExpired},
+		"submission before the expiry":      {7 * time.Second, 0, ""},
+		"a leader ignores the expiry":       {10 * time.Second, -time.Hour, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := uint64(13); seed <= 18; seed++ {
+				scenario := newGovernedScenario(4)
+				scenario.Seed, scenario.Nodes[0].ClockError = seed, test.clockError
+				scenario.Faults = []Fault{{Kind: FaultPause, Nodes: []int{1, 2, 3}, Start: 5*time.Second + time.Duration(seed)*37*time.Millisecond, Duration: 6 * time.Second}}
+				scenario.script = func(r *run) {
+					change := &membership.Change{
+						ExpiresAt: testkit.StartTime.Add(8 * time.Second).ToSeconds(), Actions: []membership.Action{{Kind: membership.SetParameter, Name: "era_rounds", Value: 12}},
+					}
+					membershiptest.SignChange(r.network.ChainID, change, membership.GetState(r.latest).Governance.Keys...)
+					r.runAt(test.submissionTime, func() {
+						if cause := r.nodes[0].submitChange(change); cause != test.expectedCause {
+							t.Errorf("seed %d: the cause is %q, expected %q", seed, cause, test.expectedCause)
+						}
+					})
+				}
+				result := runChecked(t, scenario)
+				requireFault(t, result, FaultPause)
+				requireEpoch(t, result, 0)
+			}
+		})
+	}
+}
+
+func TestChainOutlastsTheRemovalOfItsOnlyLeader(t *testing.T) {
+	t.Parallel()
+	scenario := newGovernedScenario(3)
+	scenario.Parameters.EraRounds, scenario.MinDuration = 64, 30*time.Second
+	scenario.Nodes[0].Weight, scenario.Nodes[1].Weight, scenario.Nodes[2].Weight = 20, 3, 3
+	scenario.Faults = []Fault{{Kind: FaultFlap, Nodes: []int{1, 2}, Start: 2 * time.Second, Duration: 18 * time.Second, Period: 400 * time.Millisecond}}
+	scenario.script = func(r *run) {
+		r.runAt(22*time.Second, func() {
+			standings := r.nodes[0].replica.GetCore().GetDAG().Start.Standings
+			if slices.ContainsFunc(standings[1:], func(standing chain.Standing) bool { return standing.Suspension == 0 }) {
+				t.Errorf("the standings are %v, expected two suspensions", standings)
+			}
+			r.nodes[0].submitChange(r.buildRemoval(0))
+		})
+	}
+	requireEpoch(t, runChecked(t, scenario), 1)
+}
+
+// The observer returns after the reinstatement, and executes the block with the evidence.
+func TestEvidenceOfAFutureEraDoesNotAccuseTheNextKeyOfItsIndex(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(0, 4)
+	scenario.Parameters.EraRounds, scenario.Parameters.SnapshotInterval, scenario.SubmitInterval = 256, 1024, 50*time.Millisecond
+	scenario.markByzantine(0)
+	observer := scenario.AddJoiner()
+	for index := range scenario.Nodes {
+		scenario.Nodes[index].DiskCap = 1 << 30
+	}
+	scenario.AddChange(Change{Start: 200 * time.Second, Kind: membership.ReinstateValidator, Nodes: []int{0}})
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{observer}, Start: 3 * time.Second, Duration: 207 * time.Second}}
+	scenario.MinDuration, scenario.StopsAtHeal = 230*time.Second, true
+	scenario.script = func(r *run) {
+		r.runAt(4*time.Second, func() {
+			var headers [2]chain.Header
+			for index := range headers {
+				headers[index].Body = (&chain.HeaderBody{Era: 1 << 40, Round: chain.Round(index)}).Seal(r.network.ChainID)
+				headers[index].Sign(r.nodes[0].signers[0])
+			}
+			for _, receiver := range r.nodes[1:observer] {
+				r.sendMessage(r.nodes[0], receiver, wire.Encode(receiver.getStatus().Era, &wire.Units{Batch: wire.Batch{{Evidence: chain.NewEvidence(headers[0], headers[1])}}}))
+			}
+		})
+		r.runAt(199*time.Second, func() {
+			if !r.nodes[1].replica.GetCore().GetDAG().Start.Standings[0].Banned {
+				t.Error("validator 0 is not banned before its reinstatement")
+			}
+		})
+	}
+	result := runChecked(t, scenario)
+	requireEpoch(t, result, 1)
+	for index, node := range result.Nodes {
+		if view := node.Views[0]; view.IsEquivocator || view.IsBanned {
+			t.Errorf("node %d accuses the new key of validator 0", index)
+		}
+	}
+}
+
+// The last change of this seed would raise the weight of the attackers to between 33% and a third.
+func TestRandomChangesKeepAttackersBelowTheNetworkThreshold(t *testing.T) {
+	t.Parallel()
+	runChecked(t, GenerateChanges(70189, 0))
+}
