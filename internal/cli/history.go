@@ -5,14 +5,12 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 	"github.com/bulrush-network/bulrush/types"
 )
 
@@ -151,26 +149,6 @@ func buildCSVRow(output *positionedOutput, account string) []string {
 	}
 	return []string{
 		output.Time, fmt.Sprint(output.Height), fmt.Sprint(output.Index), id, outcome,
-		payment.Sender, payment.Recipient, fmt.Sprint(payment.Amount), fmt.Sprint(output.Fee), escapeCell(payment.Reference),
+		payment.Sender, payment.Recipient, fmt.Sprint(payment.Amount), fmt.Sprint(output.Fee), fileio.EscapeCell(payment.Reference),
 	}
-}
-
-// escapeCell keeps text from acting as a formula in a spreadsheet or as a control sequence in a terminal. Backslashes and
-// unprintable characters get Go escapes. An apostrophe precedes a character that starts a formula at the start of the cell, and after a
-// semicolon, where spreadsheets of some locales split a row.
-func escapeCell(text string) string {
-	var escaped strings.Builder
-	isCellStart := true
-	for _, character := range text {
-		if isCellStart && strings.ContainsRune("=+-@'＝＋－＠", character) {
-			escaped.WriteByte('\'')
-		}
-		isCellStart = character == ';' || (isCellStart && (unicode.IsSpace(character) || character == '"'))
-		if character != '\\' && unicode.IsPrint(character) {
-			escaped.WriteRune(character)
-		} else {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		}
-	}
-	return escaped.String()
 }

@@ -33,7 +33,8 @@ const (
 // bulkPayment is one run of the pay command.
 type bulkPayment struct {
 	*invocation
-	csvPath, resultsPath string
+	csvPath, resultsPath, stateDirectory string
+	isRepeated, isAsWritten              bool
 }
 
 // payOutput describes all runs so far. Amount and Fee are the totals that the sender has paid.
@@ -49,7 +50,8 @@ type payOutput struct {
 func newPayCommand() *cobra.Command {
 	command, current := newNodeCommand("pay --node URL --key FILE --csv FILE --out RESULTS.csv", "Pay each row of a CSV file exactly once", 2*defaultTransferTimeout)
 	command.Long = command.Short + ".\nAll rows and the funds are checked first. After any interruption, repeat the command with the same --out:\n" +
-		"the file RESULTS.csv" + journalSuffix + " holds the signed transfers. Another --out pays every row again.\n" +
+		"the file RESULTS.csv" + journalSuffix + " holds the signed transfers. A record in --state-dir makes the command refuse\n" +
+		"another --out for unfinished payments, an outdated copy of that file, and a second payment of one CSV file without --repeat.\n" +
 		"The exit status is 0 if every row moved funds, 3 if all are final but some have another outcome, and otherwise 1."
 	current.addThresholdFlag()
 	current.addTrustFlags()
@@ -57,9 +59,19 @@ func newPayCommand() *cobra.Command {
 	started := &bulkPayment{invocation: current}
 	command.Flags().StringVar(&started.csvPath, "csv", "", "the payments, with the columns address, amount and reference (required)")
 	command.Flags().StringVar(&started.resultsPath, "out", "", "the CSV file for the result of each row; it identifies these payments in a rerun (required)")
+	command.Flags().StringVar(&started.stateDirectory, "state-dir", "", "the directory that records which payments have begun (default: bulrush in the user's configuration directory)")
+	command.Flags().BoolVar(&started.isRepeated, "repeat", false, "pay a file again that an earlier --out has paid completely")
+	command.Flags().BoolVar(&started.isAsWritten, "as-written", false, "pay rows that look damaged, escaped or already paid, exactly as they are written")
 	command.RunE = func(*cobra.Command, []string) error {
 		if current.trust.keyPath == "" || started.csvPath == "" || started.resultsPath == "" {
 			return errors.New("--key, --csv and --out are required")
+		}
+		if started.stateDirectory == "" {
+			configDirectory, err := os.UserConfigDir()
+			if err != nil {
+				return fmt.Errorf("pass --state-dir, since %w", err)
+			}
+			started.stateDirectory = filepath.Join(configDirectory, "bulrush")
 		}
 		key, err := client.LoadKey(current.trust.keyPath)
 		if err != nil {
@@ -81,9 +93,9 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 		return fmt.Errorf("--csv: %w", err)
 	}
 	defer file.Close()
-	rows, err := bulkpay.ReadRows(file, network)
-	if err != nil {
-		return err
+	rows, rowsErr := bulkpay.ReadRows(file, network)
+	if rowsErr != nil && !errors.Is(rowsErr, bulkpay.ErrAmbiguousRows) {
+		return rowsErr
 	}
 	if err := p.resolveResultsPath(); err != nil {
 		return fmt.Errorf("--out: %w", err)
@@ -96,6 +108,7 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 	bar := newProgressBar(p.command.ErrOrStderr(), len(rows))
 	job, err := bulkpay.OpenJob(bulkpay.Config{
 		Client: connected, TrustingClient: trusting, Network: network, Key: key, Rows: rows, JournalPath: p.resultsPath + journalSuffix,
+		CSVPath: p.csvPath, StateDirectory: p.stateDirectory, IsRepeated: p.isRepeated,
 		Threshold: p.getThreshold(), Timeout: p.timeout, ReportProgress: bar.drawProgress,
 	})
 	if err != nil {
@@ -105,6 +118,10 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 	if info, err := os.Stat(p.resultsPath); err == nil && info.Size() > 0 && !job.HasStarted() {
 		return fmt.Errorf("--out: %s exists, but %s has no transfers; if it holds the results of these payments, restore that journal, and otherwise use a new path",
 			p.resultsPath, job.JournalPath)
+	}
+	// Payments that have begun must end with the same rows.
+	if rowsErr != nil && !p.isAsWritten && !job.HasStarted() {
+		return fmt.Errorf("%w\nnothing was sent; correct the file, or pass --as-written if it is right", rowsErr)
 	}
 	var totalAmount uint64
 	for index := range rows {
@@ -148,6 +165,9 @@ func (p *bulkPayment) reportResults(job *bulkpay.Job, paymentErr error) error {
 		output.AppliedCount, formatCount(output.RowCount, "row"), output.RejectedCount, output.UnknownCount, output.Amount, output.Fee); err != nil {
 		p.command.PrintErrf("warning: %v\n", err)
 	}
+	if paymentErr == nil && writeErr == nil {
+		writeErr = job.MarkFinished()
+	}
 	if err := errors.Join(paymentErr, writeErr); err != nil {
 		return fmt.Errorf("%w\nrepeat the command with the same --out to continue; it pays no row twice", err)
 	}
@@ -182,8 +202,8 @@ func writeResults(destination io.Writer, job *bulkpay.Job) error {
 	for index := range job.Rows {
 		row, result := &job.Rows[index], buildResultOutput(job.GetResult(index))
 		_ = writer.Write([]string{
-			job.Network.FormatAddress(row.Recipient), strconv.FormatUint(row.Amount, 10), escapeCell(row.Reference.String()),
-			string(result.Status), result.Outcome, escapeCell(string(result.Reason)), result.ID, fmt.Sprint(result.Height), result.Time, fmt.Sprint(result.Fee), strconv.Itoa(row.Line),
+			job.Network.FormatAddress(row.Recipient), strconv.FormatUint(row.Amount, 10), fileio.EscapeCell(row.Reference.String()),
+			string(result.Status), result.Outcome, fileio.EscapeCell(string(result.Reason)), result.ID, fmt.Sprint(result.Height), result.Time, fmt.Sprint(result.Fee), strconv.Itoa(row.Line),
 		})
 	}
 	writer.Flush()

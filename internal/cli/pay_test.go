@@ -42,7 +42,7 @@ func (f *payFixture) writeRows(rows string) {
 }
 
 func (f *payFixture) buildArguments(url string, extra ...string) []string {
-	return append([]string{"pay", "--node", url, "--key", f.keyPath, "--csv", f.csvPath, "--out", f.resultsPath}, extra...)
+	return append([]string{"pay", "--node", url, "--key", f.keyPath, "--csv", f.csvPath, "--out", f.resultsPath, "--state-dir", filepath.Dir(f.csvPath)}, extra...)
 }
 
 func (f *payFixture) readResults() [][]string {
@@ -177,4 +177,43 @@ func TestPayOutlastsARaisedFee(t *testing.T) {
 		return api.Result{}
 	})
 	f.expectJSON(true, formatLine(`{"applied":1,"amount":5000,"fee":1}`), f.buildArguments(url)...)
+}
+
+func TestPayRecognizesItsPaymentsWithAnotherOut(t *testing.T) {
+	f := newPayFixture(t, strings.Repeat("PAYEE,10,\n", 3))
+	f.interruptRun(true)
+	f.expectPaidTotal(10)
+	otherPath := filepath.Join(t.TempDir(), "other.csv")
+	f.expectError("has begun to pay the same rows", f.buildArguments(f.url, "--out", otherPath, "--repeat")...)
+	f.expectJSON(true, formatLine(`{"applied":3}`), f.buildArguments(f.url)...)
+	f.expectError("has already paid the same rows", f.buildArguments(f.url, "--out", otherPath)...)
+	f.expectPaidTotal(30)
+	for range 2 {
+		f.expectJSON(true, formatLine(`{"applied":3}`), f.buildArguments(f.url, "--out", otherPath, "--repeat")...)
+		f.expectPaidTotal(60)
+	}
+}
+
+// The second row waits for the account that the first creates, so a copy from the first submission lacks its transfer.
+func TestPayRefusesAnOutdatedCopyOfItsJournal(t *testing.T) {
+	recipient := types.FormatPortableAddress(client.GenerateKey().GetPublicKey())
+	f := newPayFixture(t, recipient+",5000,\n"+recipient+",1,\n")
+	outdated := f.interruptRun(true)
+	f.expectJSON(true, formatLine(`{"applied":2}`), f.buildArguments(f.url)...)
+	testutil.RequireNoError(t, os.WriteFile(f.resultsPath+journalSuffix, outdated, 0o600))
+	f.expectError("is an outdated copy", f.buildArguments(f.url)...)
+}
+
+func TestPayRefusesAmbiguousRowsUnlessTheyHaveBegun(t *testing.T) {
+	f := newPayFixture(t, "PAYEE,10,#N/A\n")
+	f.expectError("line 2: reference \"#N/A\"", f.buildArguments(f.url)...)
+	f.expectPaidTotal(0)
+	f.expectJSON(true, formatLine(`{"applied":1}`), f.buildArguments(f.url, "--as-written")...)
+	f.expectJSON(true, formatLine(`{"applied":1}`), f.buildArguments(f.url)...)
+	f.expectPaidTotal(10)
+
+	f = newPayFixture(t, "PAYEE,10,a\n")
+	f.expectJSON(true, formatLine(`{"applied":1}`), f.buildArguments(f.url)...)
+	f.expectError("a row that was paid", f.buildArguments(f.url, "--csv", f.resultsPath, "--out", f.resultsPath+"2")...)
+	f.expectPaidTotal(10)
 }

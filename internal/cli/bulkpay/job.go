@@ -24,7 +24,7 @@ const (
 	batchRetryDelay = 2 * time.Second
 )
 
-// Config describes a Job. Every field is required.
+// Config describes a Job. Every other field than IsRepeated is required.
 type Config struct {
 	Client *client.Client
 	// TrustingClient has SkipProofs. It looks up the recipients of amounts below the minimum balance, where a false response costs one fee.
@@ -33,7 +33,11 @@ type Config struct {
 	Key            *client.Key
 	Rows           []Row
 	JournalPath    string
-	Threshold      client.Percent
+	// CSVPath is the file of Rows, and StateDirectory holds the records of all payrolls of this user.
+	CSVPath, StateDirectory string
+	// IsRepeated allows the rows of a CSV file that an earlier journal has paid completely.
+	IsRepeated bool
+	Threshold  client.Percent
 	// Timeout limits each query, and the wait for the result of each transfer.
 	Timeout time.Duration
 	// ReportProgress receives the number of final rows after each batch. Calls are not concurrent.
@@ -47,8 +51,9 @@ type Job struct {
 	hasReachedNode atomic.Bool
 
 	// mutex guards the remaining fields while batches are open.
-	mutex   sync.Mutex
-	journal *journal
+	mutex    sync.Mutex
+	journal  *journal
+	registry *registry
 	// records is indexed like Rows. A proved expiry clears the row's record.
 	records []record
 	// reasons has the rows whose last submission ended without a result.
@@ -56,7 +61,8 @@ type Job struct {
 	finalCount int
 }
 
-// OpenJob locks and reads the journal. It fails if that is of other rows, another key or another chain.
+// OpenJob locks and reads the journal. It fails if that is of other rows, another key or another chain,
+// if it is an outdated copy, or if another journal has these payments.
 func OpenJob(config Config) (*Job, error) {
 	opened, records, err := openJournal(config.JournalPath, journalIdentity{
 		ChainID: config.Network.ChainID, Sender: config.Key.GetPublicKey(), RowsHash: hashRows(config.Rows), RowCount: uint32(len(config.Rows)),
@@ -68,17 +74,29 @@ func OpenJob(config Config) (*Job, error) {
 	opened.header.Threshold = config.Threshold
 	job := &Job{Config: config, journal: opened, records: records, reasons: map[int]client.Reason{}}
 	job.finalCount = len(job.selectRows(job.isFinal))
+	if job.registry, err = openRegistry(&config, opened); err != nil {
+		return nil, errors.Join(err, opened.closeFile())
+	}
+	if len(job.selectRows(hasNoResult)) != 0 {
+		if err := job.registry.admitJournal(config.IsRepeated); err != nil {
+			return nil, errors.Join(err, job.Close())
+		}
+	}
 	return job, nil
 }
 
 // Close releases the journal.
-func (j *Job) Close() error { return j.journal.closeFile() }
+func (j *Job) Close() error { return errors.Join(j.journal.closeFile(), j.registry.lock.Close()) }
+
+// MarkFinished records that every row is final, and that the user has the results.
+func (j *Job) MarkFinished() error { return j.registry.markFinished() }
 
 // HasStarted reports whether any run may have sent a transfer.
 func (j *Job) HasStarted() bool { return !j.journal.isEmpty() }
 
 func (j *Job) isFinal(state *record) bool   { return state.Threshold >= j.Threshold }
 func (j *Job) isPending(state *record) bool { return !isUnsigned(state) && !j.isFinal(state) }
+func hasNoResult(state *record) bool        { return state.Threshold == 0 }
 func isUnsigned(state *record) bool         { return state.ExpiresAt == 0 }
 
 func (j *Job) selectRows(isSelected func(*record) bool) (indexes []int) {
@@ -158,7 +176,10 @@ func (j *Job) storeTransfers(indexes []int, transfers []client.Transfer) error {
 		j.records[index] = record{RowIndex: uint32(index), PaymentID: signed.PaymentID, ExpiresAt: signed.ExpiresAt, MaxFee: signed.MaxFee}
 		j.journal.appendRecord(&j.records[index])
 	}
-	return j.journal.commitRecords()
+	if err := j.journal.commitRecords(); err != nil {
+		return err
+	}
+	return j.registry.recordJournal()
 }
 
 // resubmitBatch sends the transfers of an earlier run. Ed25519 is deterministic, so they get the same signatures.

@@ -142,7 +142,7 @@ func (j *journal) readRecords(identity journalIdentity) ([]record, error) {
 }
 
 func (i journalIdentity) checkRerun(rerun journalIdentity) error {
-	const advice = "to complete those payments. Another --out pays every row again"
+	const advice = "to complete those payments"
 	switch {
 	case i.ChainID != rerun.ChainID:
 		return fmt.Errorf("it has transfers for chain %s, but this is chain %s; use the first chain %s", i.ChainID, rerun.ChainID, advice)
@@ -153,6 +153,23 @@ func (i journalIdentity) checkRerun(rerun journalIdentity) error {
 	default:
 		return nil
 	}
+}
+
+// computeChecksum returns the checksum of the first recordCount records, which must be committed.
+func (j *journal) computeChecksum(recordCount uint64) (uint32, error) {
+	checksum := crc32.NewIEEE()
+	_, err := io.Copy(checksum, io.NewSectionReader(j.file, int64(headerSize), int64(recordCount)*int64(recordSize)))
+	return checksum.Sum32(), err
+}
+
+// readID returns the random payment id of the first record, which all copies of the journal share, or 0 if the journal is empty.
+func (j *journal) readID() (uint64, error) {
+	var first record
+	if j.isEmpty() {
+		return 0, nil
+	}
+	err := binary.Read(io.NewSectionReader(j.file, int64(headerSize), int64(recordSize)), binary.BigEndian, &first)
+	return first.PaymentID, err
 }
 
 // isEmpty reports whether no transfer can have been sent.

@@ -2,6 +2,7 @@
 package bulkpay
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -52,6 +53,7 @@ func (e rowErrors) joinErrors() error {
 }
 
 // ReadRows reads a table with the columns address, amount and reference, and makes every check that needs no node.
+// If the error wraps ErrAmbiguousRows, the result has every row as it is written.
 func ReadRows(source io.Reader, network *client.Network) ([]Row, error) {
 	table, err := fileio.OpenTable(source, fileio.TableFormat{NumberColumn: "amount", MaxNumber: client.MaxAmount, TextColumn: "reference"})
 	if err != nil {
@@ -64,10 +66,14 @@ func ReadRows(source io.Reader, network *client.Network) ([]Row, error) {
 	var rows []Row
 	var problems rowErrors
 	var totalAmount uint64
+	var ambiguities ambiguityChecker
 	for cells, err := range tableRows {
 		var row Row
 		if err == nil {
 			row, err = parseRow(cells, network)
+		}
+		if err == nil {
+			ambiguities.checkRow(&cells)
 		}
 		if err != nil && !problems.addError(err) {
 			break
@@ -83,7 +89,7 @@ func ReadRows(source io.Reader, network *client.Network) ([]Row, error) {
 	if len(rows)+len(problems) == 0 {
 		return nil, errors.New("the CSV file has no row below its header")
 	}
-	return rows, problems.joinErrors()
+	return rows, cmp.Or(problems.joinErrors(), ambiguities.joinErrors())
 }
 
 func parseRow(cells fileio.TableRow, network *client.Network) (row Row, err error) {

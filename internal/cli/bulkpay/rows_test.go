@@ -1,6 +1,7 @@
 package bulkpay
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -89,4 +90,40 @@ func FuzzReadRows(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAmbiguousRowsAreReported(t *testing.T) {
+	for rows, expected := range map[string]string{
+		"@,5,4.00282E+15": "rounded number", `@,5,"4,00282E+15"`: "rounded number", "@,5,1E+15": "rounded number",
+		"@,5,#N/A": "formula error", "@,5,#REF!": "formula error", "@,5,#DIV/0!": "formula error", "@,5,#¡VALOR!": "formula error", "@,5,Err:502": "formula error",
+		"@,5,'=1+1": `escapes "=1+1"`, "@,5,'-17": `escapes "-17"`, `@,5,a\\b`: `escapes "a\\b"`, `@,5,a\u200cb`: "escapes",
+		"@,2500,50": "2500,50 may be one amount", "@,2500,50\n@,1800,75": "line 3: 1800,75", "@,2500,5\n@,1800,": "2500,5 may", "@,7,INV\n@,2500,50": "line 3",
+	} {
+		parsed, err := readText("address,amount,reference\n" + rows + "\n")
+		if testutil.CheckErrorContains(t, err, expected); !errors.Is(err, ErrAmbiguousRows) || len(parsed) != 1+strings.Count(rows, "\n") {
+			t.Errorf("%q gave %d rows with error %v, expected all rows and ErrAmbiguousRows", rows, len(parsed), err)
+		}
+	}
+	for _, rows := range []string{
+		`@,2500,"50"`, "@,2500, 50", "@,2500,9\n@,2500,10", "@,2500,50\n@,2500,1234", "@,5,#1234", "@,5,#INV", "@,5,4E12", "@,5,O'Brien", "@,5,'tis", `@,5,a\c`, "@,5,=1+1",
+	} {
+		if _, err := readText("address,amount,reference\n" + rows + "\n"); err != nil {
+			t.Errorf("%q gave the error %v", rows, err)
+		}
+	}
+}
+
+func TestHeadersWithRowNumbersOrLineBreaksAreRead(t *testing.T) {
+	for text, expectedLine := range map[string]int{
+		"#,address,amount,reference\n1,@,2500,March\n":                              2,
+		"\"Employee\nname\",address,amount,reference\nA,@,2500,March\n":             3,
+		"address;amount;reference;\"Employee\r\nfull\r\nname\"\n@;2500;March;A":     4,
+		"# columns,address,amount\n\"Title\naddress,amount,reference\n@,2500,March": 4,
+	} {
+		if rows, err := readText(text); err != nil || len(rows) != 1 || rows[0].Amount != 2500 || rows[0].Reference.String() != "March" || rows[0].Line != expectedLine {
+			t.Errorf("%q gave the rows %v with error %v", text, rows, err)
+		}
+	}
+	_, err := readText("address,amount,\"reference\" \n@,2500,March\n")
+	testutil.CheckErrorContains(t, err, "line 1: cell 3 of the header")
 }

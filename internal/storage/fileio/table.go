@@ -2,6 +2,7 @@ package fileio
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ var addressPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}|(?i:br[0-9a-z]{59})`)
 
 // digitGroupPattern matches what follows the first comma of 6,000, 1,000.00 and 1,00,000.
 var digitGroupPattern = regexp.MustCompile(`^([0-9]{2},)*[0-9]{3}([^0-9-]|$)`)
+
+var decimalsPattern = regexp.MustCompile(`^[0-9]{1,2}$`)
 
 var errLongRow = fmt.Errorf("a row is longer than %d bytes, or a quote is not closed", MaxPrefixSize)
 
@@ -50,7 +53,8 @@ type tableLayout struct {
 	headerLine int
 	// textIndex is -1 without a text column.
 	addressIndex, numberIndex, textIndex int
-	columnCount                          int
+	// header has the names of the columns, in lower case.
+	header []string
 }
 
 // Table is a CSV file with an address and a number in each row, as people and spreadsheets save it. The columns have any
@@ -69,6 +73,17 @@ type TableRow struct {
 	Line          int
 	Address, Text string
 	Number        uint64
+	// MayHaveDecimals is set if Text has one or two digits, and only a comma separates them from Number, as in 2500,50.
+	MayHaveDecimals bool
+	header, cells   []string
+}
+
+// GetCell returns the cell of the column name, or the empty string. It is valid until the next row is read.
+func (r *TableRow) GetCell(name string) string {
+	if index := slices.Index(r.header, name); index >= 0 && index < len(r.cells) {
+		return r.cells[index]
+	}
+	return ""
 }
 
 // OpenTable reads the prefix of source.
@@ -118,7 +133,8 @@ func readTableRows(buffered *bufio.Reader, layout tableLayout, yield func(TableR
 	for range layout.headerLine {
 		_, _ = buffered.ReadSlice('\n') // These lines are buffered, and the last may lack its line feed.
 	}
-	limited := &io.LimitedReader{R: &commentChecker{source: buffered, layout: layout}}
+	lines := &commentChecker{source: buffered, layout: layout}
+	limited := &io.LimitedReader{R: lines}
 	reader := newCSVReader(limited, layout.separator)
 	for {
 		limited.N = MaxPrefixSize
@@ -145,6 +161,9 @@ func readTableRows(buffered *bufio.Reader, layout tableLayout, yield func(TableR
 			continue
 		}
 		parsed, err := layout.parseRow(row)
+		parsed.header, parsed.cells = layout.header, row
+		parsed.MayHaveDecimals = err == nil && layout.textIndex == layout.numberIndex+1 && decimalsPattern.MatchString(parsed.Text) &&
+			layout.separator == ',' && bytes.Contains(lines.lastLine, []byte(row[layout.numberIndex]+","+parsed.Text))
 		if parsed.Line = lineNumber; err != nil {
 			err = fmt.Errorf("line %d: %w", lineNumber, err)
 		}
@@ -176,58 +195,13 @@ func trimRow(row []string) []string {
 	return row
 }
 
-func findLayout(prefix string, format TableFormat) (tableLayout, error) {
-	for lineIndex, line := range strings.Split(prefix, "\n") {
-		for _, separator := range ",;\t|" {
-			row, _ := newCSVReader(strings.NewReader(strings.ToLower(line)), separator).Read() // A line that is not CSV is not the header.
-			row = trimRow(row)
-			layout := tableLayout{
-				TableFormat: format, separator: separator, headerLine: lineIndex + 1, columnCount: len(row),
-				addressIndex: slices.Index(row, AddressColumn), numberIndex: slices.Index(row, format.NumberColumn), textIndex: -1,
-			}
-			if layout.addressIndex < 0 || layout.numberIndex < 0 {
-				continue
-			}
-			if slices.Contains(row[layout.addressIndex+1:], AddressColumn) || slices.Contains(row[layout.numberIndex+1:], format.NumberColumn) {
-				return layout, fmt.Errorf("line %d: the header has more than one %s or %s column", layout.headerLine, AddressColumn, format.NumberColumn)
-			}
-			if addressPattern.MatchString(line) {
-				return layout, fmt.Errorf("line %d has both the header and an address; a line end is missing", layout.headerLine)
-			}
-			err := layout.findTextColumn(row)
-			return layout, err
-		}
-		if addressPattern.MatchString(line) && strings.ContainsAny(line, ",;\t|") && !format.isOriginLine(line) {
-			return tableLayout{}, fmt.Errorf("line %d has an address but no header row precedes it; start the file with the line %s",
-				lineIndex+1, strings.TrimSuffix(AddressColumn+","+format.NumberColumn+","+format.TextColumn, ","))
-		}
-	}
-	return tableLayout{}, fmt.Errorf("no header row has the columns %s and %s; expected CSV text", AddressColumn, format.NumberColumn)
-}
-
-func (l *tableLayout) findTextColumn(header []string) error {
-	if l.TextColumn == "" {
-		return nil
-	}
-	l.textIndex = slices.Index(header, l.TextColumn)
-	if slices.Contains(header[l.textIndex+1:], l.TextColumn) {
-		return fmt.Errorf("line %d: the header has more than one %s column", l.headerLine, l.TextColumn)
-	}
-	for index, name := range header {
-		if l.textIndex < 0 && name != "" && index != l.addressIndex && index != l.numberIndex {
-			return fmt.Errorf("line %d: the header has the column %.40q but no column %s; rename a column, or add an empty one", l.headerLine, name, l.TextColumn)
-		}
-	}
-	return nil
-}
-
 func (l *tableLayout) parseRow(row []string) (parsed TableRow, err error) {
 	if len(row) <= max(l.addressIndex, l.numberIndex) {
 		return parsed, fmt.Errorf("row lacks a value for %s or %s", AddressColumn, l.NumberColumn)
 	}
-	if len(row) > l.columnCount {
+	if len(row) > len(l.header) {
 		return parsed, fmt.Errorf("row has %d fields, but the header has %d; write %ss without thousands separators, and quote a cell that contains %q",
-			len(row), l.columnCount, l.NumberColumn, l.separator)
+			len(row), len(l.header), l.NumberColumn, l.separator)
 	}
 	number := row[l.numberIndex]
 	if next := l.numberIndex + 1; l.separator == ',' && next < len(row) && len(number) <= 3 && digitGroupPattern.MatchString(strings.Join(row[next:], ",")) {

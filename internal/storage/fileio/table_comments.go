@@ -24,11 +24,14 @@ type commentChecker struct {
 	line      []byte
 	err       error
 	lineCount int
+	// lastLine is the whole current line. Each Read ends with a line, so that is the last one of the row that was just parsed.
+	lastLine []byte
 }
 
 func (c *commentChecker) Read(buffer []byte) (int, error) {
 	if len(c.line) == 0 && c.err == nil {
 		c.line, c.err = c.source.ReadSlice('\n')
+		c.lastLine = c.line
 		c.lineCount++
 		if errors.Is(c.err, bufio.ErrBufferFull) {
 			c.err = errLongRow
