@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 	"github.com/bulrush-network/bulrush/types"
 )
 
@@ -50,5 +52,52 @@ func TestAccountLookupShowsTheBalanceAndTheHistory(t *testing.T) {
 			t.Errorf("query %q: status %d, expected %d and no script:\n%s", test.query, response.Code, test.expectedCode, response.Body)
 		}
 		requireSubstrings(t, response.Body.String(), test.expectedText)
+	}
+}
+
+func (f *fakeNode) WaitForHeightStatus(context.Context, chain.Percent) (api.HeightStatus, error) {
+	return f.heightStatus, nil
+}
+
+func (f *fakeNode) GetHistory() *membership.History {
+	network, _ := testkit.NewNetwork([]chain.Weight{1}, chain.GetDefaultParameters())
+	membership.NewGenesisState(network, nil, membership.Governance{})
+	return membership.NewHistory(membership.GetState(network), testkit.Verifier{})
+}
+
+func TestLookupsOfANodeThatDoesNotFollowTheChainSaySo(t *testing.T) {
+	for _, heightStatus := range []api.HeightStatus{api.HeightCurrent, api.HeightStale, api.HeightUnknown} {
+		routes := newRoutes(&fakeNode{validatorCount: 7, heightStatus: heightStatus})
+		for target, canBeOutdated := range map[string]bool{
+			"/account?address=" + payerKey.String(): true, "/account?address=" + chain.PublicKey{}.String(): true,
+			"/transfer?id=" + chain.Hash{9}.String(): true, "/transfer?id=" + pendingID.String(): true, "/transfer?id=" + finalID.String(): false,
+		} {
+			hasNotice := strings.Contains(sendRequest(routes, http.MethodGet, target).Body.String(), "does not follow the chain")
+			if hasNotice != (canBeOutdated && heightStatus != api.HeightCurrent) {
+				t.Errorf("height status %d: the page %s has a notice: %t", heightStatus, target, hasNotice)
+			}
+		}
+	}
+}
+
+func TestHistoryShowsFeesAndSignedChanges(t *testing.T) {
+	page := sendRequest(newRoutes(&fakeNode{validatorCount: 7}), http.MethodGet, "/account?address="+payerKey.String()).Body.String()
+	requireSubstrings(t, page, "<td>0</td><td>1</td><td>-1</td>", "<td>&#43;77</td>")
+}
+
+func TestOnlyThePageOfAnUnfinishedTransferReloads(t *testing.T) {
+	routes := newRoutes(&fakeNode{validatorCount: 7})
+	for id, expected := range map[chain.Hash]string{pendingID: pendingRefreshSeconds, weakID: pendingRefreshSeconds, finalID: ""} {
+		if actual := sendRequest(routes, http.MethodGet, "/transfer?id="+id.String()).Header().Get("Refresh"); actual != expected {
+			t.Errorf("transfer %s: Refresh is %q, expected %q", id, actual, expected)
+		}
+	}
+}
+
+func TestReferencesKeepTheirText(t *testing.T) {
+	const text = "a  \"b\"\\\u3000\u200c"
+	reference, err := types.NewReference(text + "\n\u2066")
+	if actual, expected := formatReference(reference), `"`+text+`\n\u2066"`; err != nil || actual != expected {
+		t.Errorf("the reference is %s with error %v, expected %s", actual, err, expected)
 	}
 }

@@ -30,6 +30,8 @@ const (
 	// maxOverviewAge limits how often the overview is rendered, whatever the number of clients.
 	maxOverviewAge = time.Second
 	backendTimeout = 5 * time.Second
+	// pendingRefreshSeconds is the interval at which a browser reloads the page of a transfer that is not final.
+	pendingRefreshSeconds = "2"
 
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; connect-src 'self'; " +
 		"style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'"
@@ -41,7 +43,7 @@ var refreshScript []byte
 //go:embed *.tmpl
 var templateFiles embed.FS
 
-var templates = template.Must(template.ParseFS(templateFiles, "*.tmpl"))
+var templates = template.Must(template.New("").Funcs(template.FuncMap{"formatReference": formatReference}).ParseFS(templateFiles, "*.tmpl"))
 
 // Config holds the sources of the pages.
 type Config struct {
@@ -111,7 +113,9 @@ func (h *handler) getOverviewHTML(ctx context.Context) ([]byte, error) {
 // lookupPage has a Result or a Problem if Query is not empty.
 type lookupPage struct {
 	ChainName, Query, Problem string
-	Result                    *api.Result
+	// Staleness is the result of describeStaleness, unless Result is final.
+	Staleness string
+	Result    *api.Result
 	// Transfer and its two addresses are set if Result is final.
 	Transfer          *transfer.Transfer
 	Sender, Recipient string
@@ -128,27 +132,38 @@ func (h *handler) serveLookup(writer http.ResponseWriter, request *http.Request)
 			return
 		}
 		page.NodeThreshold = status.Threshold
-		if statusCode, err = h.lookUpTransfer(request.Context(), &page); err != nil {
-			page.Problem = err.Error()
+		staleness := h.describeStaleness(request.Context(), &status)
+		if statusCode, err = h.lookUpTransfer(request.Context(), &page, status.IsArchive); err != nil {
+			page.Problem = describeProblem(err)
+		}
+		if page.Transfer == nil && (err == nil || statusCode == http.StatusNotFound) {
+			page.Staleness = staleness
 		} else if page.Transfer != nil {
 			page.Sender, page.Recipient = types.FormatAddress(status.ChainID, page.Transfer.Sender), types.FormatAddress(status.ChainID, page.Transfer.Recipient)
 		}
+	}
+	if page.Result != nil && (page.Result.Status != api.StatusFinal || page.Result.Threshold < page.NodeThreshold) {
+		writer.Header().Set("Refresh", pendingRefreshSeconds)
 	}
 	rendered, err := renderPage("lookup.html.tmpl", page)
 	writePage(writer, statusCode, rendered, err)
 }
 
 // lookUpTransfer sets the Result and the Transfer of page.
-func (h *handler) lookUpTransfer(ctx context.Context, page *lookupPage) (statusCode int, _ error) {
+func (h *handler) lookUpTransfer(ctx context.Context, page *lookupPage, isArchive bool) (statusCode int, _ error) {
 	var id chain.Hash
 	if err := id.UnmarshalText([]byte(page.Query)); err != nil {
-		return http.StatusBadRequest, err
+		return http.StatusBadRequest, errors.New("this is no transfer id: expected 64 hex digits")
 	}
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	result, err := h.Backend.LookupTransfer(ctx, id, lowestThreshold, false)
 	if errors.Is(err, api.ErrNotFound) {
-		return http.StatusNotFound, fmt.Errorf("%w. It may be in a later block, or in an earlier one that an archive node holds", err)
+		causes := "It may have expired or still be pending at another node, or the id may have a typing error"
+		if !isArchive {
+			causes += ". An archive node also searches earlier blocks"
+		}
+		return http.StatusNotFound, fmt.Errorf("%w. %s", err, causes)
 	} else if err != nil {
 		return http.StatusServiceUnavailable, err
 	}

@@ -36,6 +36,7 @@ type fakeNode struct {
 	api.Backend
 	validatorCount  int
 	inspectionCount int
+	heightStatus    api.HeightStatus
 	// editStatus may be nil.
 	editStatus func(*api.NodeStatus)
 }

@@ -173,6 +173,9 @@ test("a stall names the absent validators, and the page of a stopped node does n
   await checkLayout(page, "stall");
   const tableWidth = await page.locator("#validators").evaluate((table) => table.scrollWidth);
   assert.ok(tableWidth <= VIEWPORTS.phone.width, "the connection problems are outside a phone's screen");
+  const accountPage = await browser.newPage({ viewport: VIEWPORTS.phone });
+  await accountPage.goto(new URL(`account?address=${"ab".repeat(32)}`, page.url()).href);
+  await waitForText(accountPage, "#outdated", "does not follow the chain");
   for (const nodeIndex of stoppedIndexes) network.startNode(nodeIndex);
   await waitForText(page, "#state", "voting");
   await stoppedPage.locator("#stale").waitFor({ state: "hidden" });
