@@ -52,6 +52,7 @@ func newPayCommand() *cobra.Command {
 	command.Long = command.Short + ".\nAll rows and the funds are checked first. After any interruption, repeat the command with the same --out:\n" +
 		"the file RESULTS.csv" + journalSuffix + " holds the signed transfers. A record in --state-dir makes the command refuse\n" +
 		"another --out for unfinished payments, an outdated copy of that file, and a second payment of one CSV file without --repeat.\n" +
+		"A rerun without --threshold keeps that of the last run.\n" +
 		"The exit status is 0 if every row moved funds, 3 if all are final but some have another outcome, and otherwise 1."
 	current.addThresholdFlag()
 	current.addTrustFlags()
@@ -109,7 +110,7 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 	job, err := bulkpay.OpenJob(bulkpay.Config{
 		Client: connected, TrustingClient: trusting, Network: network, Key: key, Rows: rows, JournalPath: p.resultsPath + journalSuffix,
 		CSVPath: p.csvPath, StateDirectory: p.stateDirectory, IsRepeated: p.isRepeated,
-		Threshold: p.getThreshold(), Timeout: p.timeout, ReportProgress: bar.drawProgress,
+		Threshold: p.getThreshold(), ReplacesThreshold: p.command.Flags().Changed("threshold"), Timeout: p.timeout, ReportProgress: bar.drawProgress,
 	})
 	if err != nil {
 		return err

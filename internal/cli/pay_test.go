@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,7 +55,7 @@ func (f *payFixture) readResults() [][]string {
 }
 
 // interruptRun cancels a run once its first submission has reached a node. It returns the journal as a SIGKILL would have left it.
-func (f *payFixture) interruptRun(isOrdered bool) (journal []byte) {
+func (f *payFixture) interruptRun(isOrdered bool, extra ...string) (journal []byte) {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var once sync.Once
 	received := make(chan []byte, 1)
@@ -72,7 +73,7 @@ func (f *payFixture) interruptRun(isOrdered bool) (journal []byte) {
 	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(newPayCommand())
 	root.SetOut(new(strings.Builder))
-	root.SetArgs(f.buildArguments(url))
+	root.SetArgs(f.buildArguments(url, extra...))
 	testutil.CheckErrorContains(f.t, root.ExecuteContext(ctx), "repeat the command")
 	cancel()
 	if len(received) == 0 {
@@ -215,5 +216,20 @@ func TestPayRefusesAmbiguousRowsUnlessTheyHaveBegun(t *testing.T) {
 	f = newPayFixture(t, "PAYEE,10,a\n")
 	f.expectJSON(true, formatLine(`{"applied":1}`), f.buildArguments(f.url)...)
 	f.expectError("a row that was paid", f.buildArguments(f.url, "--csv", f.resultsPath, "--out", f.resultsPath+"2")...)
+	f.expectPaidTotal(10)
+}
+
+func TestPayFinishesAtALowerThresholdOnlyOnRequest(t *testing.T) {
+	f := newPayFixture(t, "PAYEE,10,\n")
+	f.interruptRun(true, "--threshold", "60")
+	var requested atomic.Uint32
+	url := f.startScriptedNode(func(_ int64, request *api.SubmitRequest) api.Result {
+		requested.Store(uint32(request.Threshold))
+		return api.Result{Status: api.StatusRefused, Reason: api.ReasonPruned}
+	})
+	if _, err := f.runCommand(f.buildArguments(url)...); err == nil || requested.Load() != 60 {
+		t.Fatalf("a rerun without --threshold requested %d%% with error %v, expected 60%% and an error", requested.Load(), err)
+	}
+	f.expectJSON(true, formatLine(`{"applied":1}`), f.buildArguments(f.url, "--threshold", "33")...)
 	f.expectPaidTotal(10)
 }

@@ -97,7 +97,16 @@ func (p *payment) sendPayment(ctx context.Context, recipientText string) (client
 	if p.filePath == "" {
 		return p.wallet.SendPayment(p.command.Context(), p.request, p.buildOptions(ctx))
 	}
-	return p.wallet.SendStoredPayment(p.command.Context(), store, p.request, p.buildOptions(ctx))
+	result, err := p.wallet.SendStoredPayment(p.command.Context(), store, p.request, p.buildOptions(ctx))
+	if err != nil || result.IsTerminal() {
+		return result, err
+	}
+	// Every retry needs the file's threshold, which an earlier or a concurrent run may have chosen.
+	if stored, err = store.Load(p.command.Context()); err != nil {
+		return client.Result{Status: client.StatusUnknown, ID: result.ID, Transfer: result.Transfer, Err: err}, nil
+	}
+	p.threshold = max(p.threshold, uint64(stored.Threshold))
+	return result, nil
 }
 
 // retryTransfer resends the transfer of result after each refusal that ends by itself.

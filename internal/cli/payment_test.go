@@ -253,3 +253,22 @@ func TestAddressCommandAcceptsEveryForm(t *testing.T) {
 	f.expectJSON(true, expected, "address", types.FormatPortableAddress(key), "--node", f.url)
 	f.expectError("--genesis", "address", key.String())
 }
+
+func TestRetryKeepsTheThresholdOfThePaymentFile(t *testing.T) {
+	f := newPaymentFixture(t)
+	path := filepath.Join(t.TempDir(), "payment.json")
+	if _, err := f.runTransfer(f.startRefusingNode(api.ReasonPruned, 1<<30), "--payment-file", path, "--threshold", "40"); err == nil {
+		t.Fatal("the refused transfer succeeded")
+	}
+	var retryThreshold atomic.Uint32
+	url := f.startScriptedNode(func(submissionCount int64, request *api.SubmitRequest) api.Result {
+		if submissionCount == 0 {
+			return api.Result{Status: api.StatusRefused, Reason: api.ReasonCatchingUp}
+		}
+		retryThreshold.Store(uint32(request.Threshold))
+		return api.Result{}
+	})
+	if _, err := f.runTransfer(url, "--payment-file", path); err != nil || retryThreshold.Load() != 40 {
+		t.Errorf("the retry requested %d%% with error %v, expected 40%%", retryThreshold.Load(), err)
+	}
+}

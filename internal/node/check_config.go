@@ -60,7 +60,7 @@ func getPeerListenAddress(opened *home.Home, index chain.ValidatorIndex) string 
 func checkFaucetAmount(opened *home.Home) error {
 	settings, minimum := &opened.Config.API, opened.Network.Parameters.MinimumBalance
 	if settings.FaucetKeyFile != "" && uint64(settings.FaucetAmount) < minimum {
-		return fmt.Errorf("api.faucet_amount: value is %d, expected at least the genesis's minimum_balance of %d",
+		return fmt.Errorf("api.faucet_amount: value is %d, expected at least the current minimum_balance of %d",
 			settings.FaucetAmount, minimum)
 	}
 	return nil

@@ -54,12 +54,12 @@ type grant struct {
 	client netip.Prefix
 }
 
-func newFaucet(config FaucetConfig, network *chain.Network) (*faucet, error) {
+func newFaucet(config FaucetConfig) (*faucet, error) {
 	switch {
 	case config.Key == nil:
 		return nil, errors.New("the faucet has no key")
-	case config.Amount < network.Parameters.MinimumBalance || config.Amount > transfer.MaxAmount:
-		return nil, fmt.Errorf("the faucet amount is %d, expected %d (minimum_balance) to %d", config.Amount, network.Parameters.MinimumBalance, uint64(transfer.MaxAmount))
+	case config.Amount == 0 || config.Amount > transfer.MaxAmount:
+		return nil, fmt.Errorf("the faucet amount is %d, expected 1 to %d", config.Amount, uint64(transfer.MaxAmount))
 	case config.GrantsPerHour < 1 || config.GrantsPerHour > maxFaucetGrantsPerHour:
 		return nil, fmt.Errorf("the faucet allows %d grants per hour, expected 1 to %d", config.GrantsPerHour, maxFaucetGrantsPerHour)
 	}
@@ -114,6 +114,10 @@ func (s *service) RequestFunds(ctx context.Context, request *connect.Request[bul
 	}
 	if err != nil {
 		return nil, checkArguments(err)
+	}
+	// Governance can change the minimum at any time, so it must not prevent a start.
+	if minimum := s.getLatestNetwork().Parameters.MinimumBalance; s.faucet.config.Amount < minimum {
+		return nil, convert.EncodeError(fmt.Errorf("api.faucet_amount is %d, but creating an account takes %d: %w", s.faucet.config.Amount, minimum, api.ErrUnsupported))
 	}
 	if isHex {
 		account, err := s.backend.GetAccount(ctx, recipient)

@@ -13,7 +13,7 @@ import (
 
 func TestFaucetKeepsItsTotalInEveryHour(t *testing.T) {
 	const grantsPerHour = 5
-	f, err := newFaucet(FaucetConfig{Key: keys.Generate(), Amount: 1, GrantsPerHour: grantsPerHour}, new(chain.Network))
+	f, err := newFaucet(FaucetConfig{Key: keys.Generate(), Amount: 1, GrantsPerHour: grantsPerHour})
 	testutil.RequireNoError(t, err)
 	start := time.Now()
 	for index := range byte(grantsPerHour) {
@@ -25,7 +25,7 @@ func TestFaucetKeepsItsTotalInEveryHour(t *testing.T) {
 }
 
 func TestFaucetReservesOpenGrantsAndReleasesFailedOnes(t *testing.T) {
-	f, err := newFaucet(FaucetConfig{Key: keys.Generate(), Amount: 9, GrantsPerHour: 10}, new(chain.Network))
+	f, err := newFaucet(FaucetConfig{Key: keys.Generate(), Amount: 9, GrantsPerHour: 10})
 	testutil.RequireNoError(t, err)
 	beginGrant := func(recipient byte) error {
 		return f.beginGrant(time.Now(), chain.PublicKey{recipient}, netip.Prefix{}, 29, 10)

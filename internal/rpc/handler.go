@@ -108,7 +108,7 @@ func NewHandler(config Config) (*Handler, error) {
 	methods.readRecords = config.ReadRecords
 	if config.Faucet != nil {
 		var err error
-		if methods.faucet, err = newFaucet(*config.Faucet, config.Network.FindByEra(0)); err != nil {
+		if methods.faucet, err = newFaucet(*config.Faucet); err != nil {
 			return nil, err
 		}
 	}

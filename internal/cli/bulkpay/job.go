@@ -24,7 +24,7 @@ const (
 	batchRetryDelay = 2 * time.Second
 )
 
-// Config describes a Job. Every other field than IsRepeated is required.
+// Config describes a Job. Every field but the flags is required.
 type Config struct {
 	Client *client.Client
 	// TrustingClient has SkipProofs. It looks up the recipients of amounts below the minimum balance, where a false response costs one fee.
@@ -37,7 +37,9 @@ type Config struct {
 	CSVPath, StateDirectory string
 	// IsRepeated allows the rows of a CSV file that an earlier journal has paid completely.
 	IsRepeated bool
-	Threshold  client.Percent
+	// Threshold is raised to the one in the journal, unless ReplacesThreshold is set.
+	ReplacesThreshold bool
+	Threshold         client.Percent
 	// Timeout limits each query, and the wait for the result of each transfer.
 	Timeout time.Duration
 	// ReportProgress receives the number of final rows after each batch. Calls are not concurrent.
@@ -70,7 +72,9 @@ func OpenJob(config Config) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Threshold = max(config.Threshold, opened.header.Threshold)
+	if !config.ReplacesThreshold {
+		config.Threshold = max(config.Threshold, opened.header.Threshold)
+	}
 	opened.header.Threshold = config.Threshold
 	job := &Job{Config: config, journal: opened, records: records, reasons: map[int]client.Reason{}}
 	job.finalCount = len(job.selectRows(job.isFinal))
@@ -240,7 +244,7 @@ func (j *Job) submitBatch(ctx context.Context, indexes []int, transfers []client
 		case err == nil && result.Reason == client.ReasonPruned:
 			err = fmt.Errorf("the nodes have pruned the result of line %d; add an archive as --node", j.Rows[index].Line)
 		case err == nil:
-			err = errors.Join(fmt.Errorf("the transfer of line %d has no result, for the reason %s", j.Rows[index].Line, result.Reason), result.Err)
+			err = errors.Join(fmt.Errorf("the transfer of line %d has no result at --threshold %d, for the reason %s", j.Rows[index].Line, j.Threshold, result.Reason), result.Err)
 		}
 	}
 	j.ReportProgress(j.finalCount)

@@ -37,7 +37,7 @@ type journalIdentity struct {
 type journalHeader struct {
 	Magic    [16]byte
 	Identity journalIdentity
-	// Threshold is the highest that a run has requested.
+	// Threshold applies to a run that names none.
 	Threshold client.Percent
 	// RecordCount records are committed. Bytes after them are from an interrupted commit, whose transfers were never sent.
 	RecordCount     uint64
