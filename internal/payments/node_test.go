@@ -33,9 +33,9 @@ type testNode struct {
 	tb         testing.TB
 	network    *chain.Network
 	fileSystem *memfs.FS
-	// blockFS is the view of fileSystem that the block store uses, unless it is nil.
-	blockFS   storage.FS
-	isArchive bool
+	// blockFS and indexFS, unless nil, are the views of fileSystem that the block store and the service use.
+	blockFS, indexFS storage.FS
+	isArchive        bool
 }
 
 func newTestNode(tb testing.TB, isArchive bool) *testNode {
@@ -57,7 +57,7 @@ func (n *testNode) openNode() {
 	verifier := new(pooltest.Verifier)
 	n.Service = New(Config{
 		Network: n.network, Ledger: pooltest.OpenLedger(n.tb, n.network, verifier, testAccounts), Verifier: verifier,
-		FS: n.fileSystem, Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
+		FS: cmp.Or[storage.FS](n.indexFS, n.fileSystem), Directory: indexDirectory, DiskCap: 1 << 20, Archive: n.isArchive,
 	})
 	store, err := executor.OpenStore(n.GetApplication(), blockstore.Config{
 		FS: cmp.Or[storage.FS](n.blockFS, n.fileSystem), Directory: "/blocks", Network: n.network,

@@ -13,6 +13,7 @@ package payments
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -48,6 +49,8 @@ const (
 	// them, or when they reach maxUnindexedSize, which keeps them inside the block cache.
 	indexDelay       = 500 * time.Millisecond
 	maxUnindexedSize = cacheCapacity / 2
+	// startIndexTimeout limits the time by which the index delays a start.
+	startIndexTimeout = 2 * time.Second
 )
 
 // Config configures a Service.
@@ -225,6 +228,10 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 	}
 	s.pruneChunkStores()
 	s.waiters.startDispatcher()
+	// The index reads its last blocks again. Until then a resend of one of their transfers would have to wait.
+	ctx, cancel := context.WithTimeout(context.Background(), startIndexTimeout)
+	defer cancel()
+	_ = s.waitUntilIndexed(ctx, s.transferIndex, store.GetLastCommit().Height) // After the timeout, such resends wait.
 	return nil
 }
 

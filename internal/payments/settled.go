@@ -31,11 +31,17 @@ type settlement struct {
 
 // bindResult addresses a final or expired result to the settlement's waiter.
 func (c *settlement) bindResult(pending pendingResult, heights *chain.FinalHeights) pendingResult {
-	if c.unavailableReason != "" && !pending.isDue(heights) {
-		return c.buildUnknownResult(c.unavailableReason)
+	if !pending.isDue(heights) && (c.unavailableReason != "" || !c.beginWait()) {
+		return c.buildUnknownResult(api.ReasonTimeout)
 	}
 	pending.waiter = c.waiter
 	return pending
+}
+
+// beginWait subjects the settlement to the timeout of its submission. It returns false if that has passed.
+func (c *settlement) beginWait() bool {
+	c.waiter.isSearching.Store(false)
+	return !c.waiter.submission.isTimedOut.Load()
 }
 
 func (c *settlement) buildUnknownResult(reason api.Reason) pendingResult {
@@ -73,7 +79,11 @@ func (s *Service) settleTransfers(ctx context.Context, lane settlementLane, batc
 		case searched.search.isFound():
 			results = append(results, searched.bindResult(newFinalResult(searched.waiter.submission, searched.search.result), s.waiters.getHeights()))
 		case !lane.mayWait && (searched.search.needsIndex() || errors.Is(searched.sealErr, expiry.ErrNeedsRebuild)):
-			postponed = append(postponed, searched)
+			if searched.beginWait() {
+				postponed = append(postponed, searched)
+			} else {
+				results = append(results, searched.buildUnknownResult(api.ReasonTimeout))
+			}
 		case err == nil || isPruned:
 			results = append(results, searched.buildUnknownResult(api.ReasonPruned))
 		default:
@@ -87,42 +97,48 @@ func (s *Service) settleTransfers(ctx context.Context, lane settlementLane, batc
 // settleExpired completes the settlements that their seals do not list, and returns the others.
 // The index cannot show an expiry, because it lacks the transfers of pruned blocks too.
 func (s *Service) settleExpired(ctx context.Context, lane settlementLane, batch []*settlement) []*settlement {
+	checked := slices.DeleteFunc(slices.Clone(batch), func(queued *settlement) bool { return queued.isOrdered })
+	keys, proofs := make([]transfer.Key, len(checked)), make([]api.ExpiryProof, len(checked))
+	for index := range checked {
+		keys[index] = checked[index].key
+	}
 	var results []pendingResult
-	batch = slices.DeleteFunc(batch, func(checked *settlement) bool {
-		if checked.isOrdered {
-			return false
+	for index, current := range checked {
+		if current.sealErr = nil; proofs[index].Height == 0 {
+			if lane.mayWait {
+				// The next seal may take seconds.
+				s.waiters.deliverOrQueueResults(results)
+				results = nil
+			}
+			current.sealErr = s.readSeal(ctx, keys[index:], proofs[index:], lane.mayWait && !current.waiter.isDone.Load())
 		}
-		if lane.mayWait {
-			// The next seal may take seconds.
-			s.waiters.deliverOrQueueResults(results)
-			results = nil
+		switch {
+		case current.sealErr != nil:
+		case proofs[index].Absence == nil:
+			current.isOrdered = true
+		default:
+			results = append(results, current.bindResult(newExpiredResult(current.waiter.submission, proofs[index].Height), s.waiters.getHeights()))
 		}
-		var proof api.ExpiryProof
-		if proof, checked.sealErr = s.findSealEntry(ctx, checked, lane.mayWait); proof.Absence == nil {
-			checked.isOrdered = checked.sealErr == nil
-			return false
-		}
-		results = append(results, checked.bindResult(newExpiredResult(checked.waiter.submission, proof.Height), s.waiters.getHeights()))
-		return true
-	})
+	}
 	s.waiters.deliverOrQueueResults(results)
-	return batch
+	return slices.DeleteFunc(batch, func(queued *settlement) bool { return !queued.isOrdered && queued.sealErr == nil })
 }
 
-func (s *Service) findSealEntry(ctx context.Context, searched *settlement, mayWait bool) (api.ExpiryProof, error) {
+// readSeal sets proofs[0], and possibly those of the other keys of its seal.
+func (s *Service) readSeal(ctx context.Context, keys []transfer.Key, proofs []api.ExpiryProof, mayRebuild bool) error {
 	if err := quota.GetTask(ctx).BeginStep(); err != nil {
-		return api.ExpiryProof{}, err
-	} else if !s.expiryProver.IsSealed(searched.key) {
+		return err
+	} else if !s.expiryProver.IsSealed(keys[0]) {
 		// The ledger is closed, or ahead of the store.
-		return api.ExpiryProof{}, errIndexIncomplete
-	} else if !mayWait || searched.waiter.isDone.Load() {
-		return s.expiryProver.ProveStoredKey(searched.key)
+		return errIndexIncomplete
 	}
-	proofs, err := s.expiryProver.ProveKeys(ctx, []transfer.Key{searched.key})
-	if err != nil {
-		return api.ExpiryProof{}, err
+	err := s.expiryProver.ProveWithStoredSeal(keys, proofs)
+	if mayRebuild && errors.Is(err, expiry.ErrNeedsRebuild) {
+		var rebuilt []api.ExpiryProof
+		rebuilt, err = s.expiryProver.ProveKeys(ctx, keys[:1])
+		copy(proofs, rebuilt)
 	}
-	return proofs[0], nil
+	return err
 }
 
 // searchSettlements searches for all transfers at once, so that each block is read once. It fails only if ctx ends.

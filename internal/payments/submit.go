@@ -51,6 +51,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 			if decision.Verdict == mempool.VerdictExpired {
 				expiredResults = append(expiredResults, added.bindResult(newExpiredResult(owner, decision.Height), &current.heights))
 			} else {
+				added.waiter.isSearching.Store(true)
 				settlements = append(settlements, added)
 			}
 		}

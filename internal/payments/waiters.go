@@ -33,6 +33,8 @@ type submission struct {
 	clientHash    uint64
 	// deliverProvisional is nil unless the client has requested provisional results.
 	deliverProvisional func([]api.ProvisionalResult)
+	// isTimedOut is set before the timeout reads waiter.isSearching.
+	isTimedOut atomic.Bool
 
 	// The waiterSet's mutex guards the remaining fields.
 	waiters   []*waiter
@@ -52,6 +54,9 @@ type waiter struct {
 	// isReserved is set if waiterSet.reservedCounts includes the waiter.
 	isReserved bool
 	isDone     atomic.Bool
+	// isSearching is set while the result depends only on this node's own reads. The timeout
+	// then applies briefTimeout later, so that a busy node does not call a final transfer unknown.
+	isSearching atomic.Bool
 }
 
 // pendingResult is a result that is known, but is withheld until height is final at threshold.
@@ -234,7 +239,20 @@ func (w *waiterSet) armSubmission(ctx context.Context, armed *submission, timeou
 	isStopped := w.isStopped
 	if armed.openCount > 0 && !isStopped {
 		endSubmission := func() { w.endSubmission(armed, api.ReasonTimeout) }
-		timer, stopWatching := time.AfterFunc(timeout, endSubmission), context.AfterFunc(ctx, endSubmission)
+		var timer *time.Timer
+		timer = time.AfterFunc(timeout, func() {
+			if armed.isTimedOut.Swap(true) {
+				endSubmission()
+				return
+			}
+			w.endWaiters(armed, api.ReasonTimeout, func(open *waiter) bool { return !open.isSearching.Load() })
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			if armed.openCount > 0 {
+				timer.Reset(briefTimeout)
+			}
+		})
+		stopWatching := context.AfterFunc(ctx, endSubmission)
 		armed.stopTimers = func() {
 			timer.Stop()
 			stopWatching()
@@ -249,12 +267,16 @@ func (w *waiterSet) armSubmission(ctx context.Context, armed *submission, timeou
 
 // endSubmission completes the remaining waiters of an armed submission with unknown.
 func (w *waiterSet) endSubmission(ended *submission, reason api.Reason) {
+	w.endWaiters(ended, reason, func(*waiter) bool { return true })
+}
+
+func (w *waiterSet) endWaiters(ended *submission, reason api.Reason, isSelected func(*waiter) bool) {
 	w.mutex.Lock()
 	waiters := ended.waiters
 	w.mutex.Unlock()
 	var results []api.Result
 	for _, open := range waiters {
-		if w.claimWaiter(open) {
+		if isSelected(open) && w.claimWaiter(open) {
 			results = append(results, api.Result{RequestIndex: open.requestIndex, ID: open.id, Status: api.StatusUnknown, Reason: reason})
 		}
 	}

@@ -28,6 +28,10 @@ func (c *testChain) appendLoad(secondCount uint64, blockSize int) (keys []transf
 	return keys
 }
 
+func proveStoredKey(prover *Prover, key transfer.Key) error {
+	return prover.ProveWithStoredSeal([]transfer.Key{key}, make([]api.ExpiryProof, 1))
+}
+
 func (c *testChain) proveEachKey(prover *Prover, keys []transfer.Key) {
 	for _, key := range keys {
 		if proofs, err := prover.ProveKeys(c.Context(), []transfer.Key{key}); err != nil || proofs[0].Absence == nil {
@@ -62,7 +66,7 @@ func TestSealIsRebuiltOnlyOnce(t *testing.T) {
 	c, sealFS := newTestChain(t, windowSeconds), memfs.New(4)
 	keys := c.appendLoad(6*windowSeconds, 50)
 	prover := c.restartProver(c.store, sealFS)
-	if _, err := prover.ProveStoredKey(keys[70]); !errors.Is(err, ErrNeedsRebuild) {
+	if err := proveStoredKey(prover, keys[70]); !errors.Is(err, ErrNeedsRebuild) {
 		t.Fatalf("error is %v, expected ErrNeedsRebuild", err)
 	}
 	readBytes := c.blockFS.MeasureReads(func() {
@@ -78,7 +82,7 @@ func TestSealIsRebuiltOnlyOnce(t *testing.T) {
 	}
 	restarted := c.restartProver(c.store, sealFS)
 	for _, key := range keys {
-		_, err := restarted.ProveStoredKey(key)
+		err := proveStoredKey(restarted, key)
 		testutil.RequireNoError(t, err)
 	}
 }
@@ -95,7 +99,7 @@ func TestRebuildOutlivesItsRequest(t *testing.T) {
 	}
 	prover.rebuildSlot <- struct{}{}
 	<-prover.rebuildSlot
-	_, err := prover.ProveStoredKey(key)
+	err := proveStoredKey(prover, key)
 	testutil.RequireNoError(t, err)
 }
 
@@ -108,7 +112,7 @@ func TestRebuildBoundsItsKeys(t *testing.T) {
 	c.proveEachKey(prover, keys[40:41])
 	storedCount := 0
 	for _, key := range keys {
-		if _, err := prover.ProveStoredKey(key); err == nil {
+		if err := proveStoredKey(prover, key); err == nil {
 			storedCount++
 		}
 	}
@@ -177,7 +181,7 @@ func BenchmarkProveKey(b *testing.B) {
 	}
 	b.Run("stored", func(b *testing.B) {
 		for index := 0; b.Loop(); index++ {
-			_, err := c.ProveStoredKey(transfer.Key{ExpiresAt: startSecond + 31 + uint64(index%50), ID: chain.Hash{byte(index * 37)}})
+			err := proveStoredKey(c.Prover, transfer.Key{ExpiresAt: startSecond + 31 + uint64(index%50), ID: chain.Hash{byte(index * 37)}})
 			testutil.RequireNoError(b, err)
 		}
 	})

@@ -91,7 +91,7 @@ func (p *Prover) ProveKeys(ctx context.Context, keys []transfer.Key) ([]api.Expi
 		for proofs[first].Height == 0 {
 			err := cmp.Or(ctx.Err(), quota.GetTask(ctx).BeginStep())
 			if err == nil {
-				err = p.proveWithStoredSeal(keys[first:], proofs[first:])
+				err = p.ProveWithStoredSeal(keys[first:], proofs[first:])
 			}
 			if errors.Is(err, ErrNeedsRebuild) {
 				result, stepErr := quota.RunBetweenSteps(ctx, func() rebuildResult { return p.waitForRebuild(ctx, keys[first]) })
@@ -107,15 +107,6 @@ func (p *Prover) ProveKeys(ctx context.Context, keys []transfer.Key) ([]api.Expi
 	return proofs, nil
 }
 
-// ProveStoredKey is ProveKeys for one key, but returns ErrNeedsRebuild instead of waiting.
-func (p *Prover) ProveStoredKey(key transfer.Key) (api.ExpiryProof, error) {
-	var proofs [1]api.ExpiryProof
-	if err := p.proveWithStoredSeal([]transfer.Key{key}, proofs[:]); err != nil {
-		return api.ExpiryProof{}, err
-	}
-	return proofs[0], nil
-}
-
 // proveWithSeal sets the proof of each key that seal covers.
 func proveWithSeal(seal *replay.BlockSeal, keys []transfer.Key, proofs []api.ExpiryProof) {
 	for index, key := range keys {
@@ -126,8 +117,9 @@ func proveWithSeal(seal *replay.BlockSeal, keys []transfer.Key, proofs []api.Exp
 	}
 }
 
-// proveWithStoredSeal is proveWithSeal for the seal of keys[0], from memory or from its file.
-func (p *Prover) proveWithStoredSeal(keys []transfer.Key, proofs []api.ExpiryProof) error {
+// ProveWithStoredSeal sets the proof of each key that the seal of keys[0] covers. It reads memory
+// or a few parts of a file, and returns ErrNeedsRebuild where ProveKeys would wait.
+func (p *Prover) ProveWithStoredSeal(keys []transfer.Key, proofs []api.ExpiryProof) error {
 	if seal := p.ledger.FindRecentSeal(keys[0]); seal != nil {
 		proveWithSeal(seal, keys, proofs)
 		return nil
