@@ -235,10 +235,10 @@ func (c *Client) verifySignatures(entries ...api.HistoryEntry) error {
 var ErrFutureTime = errors.New("the chain has not reached that time")
 
 // FindLastHeight returns the last block with a time of at most instant, or 0 if the first one is later. It waits until a later
-// block proves that. It fails with ErrFutureTime, or for a time before the activation of rules version 2 on an upgraded chain.
+// block proves that. It fails with ErrFutureTime or ErrBeforeGenesis, or for a time before the activation of rules version 2 on an upgraded chain.
 func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height, error) {
-	high, err := c.GetFinalHeight(ctx, DefaultThreshold)
-	if err != nil && !errors.Is(err, ErrStale) {
+	high, err := c.findSearchStart(ctx, instant)
+	if err != nil {
 		return 0, err
 	}
 	// The block at low is not later than instant, and the one at high is.
@@ -273,5 +273,23 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 	if low.Height != 0 && !low.IsExtended {
 		return 0, fmt.Errorf("the time is before the activation of rules version 2; the blocks up to height %d have no time, so select them by height", low.Height)
 	}
+	if low.Height == 0 {
+		return 0, proof.CheckGenesisTime(c.network, timestamp)
+	}
 	return low.Height, nil
+}
+
+// findSearchStart returns the latest final height or, if no node knows that, any proved block after instant.
+// The archive of an exported chain has no validators to tell it where the chain ends.
+func (c *Client) findSearchStart(ctx context.Context, instant time.Time) (Height, error) {
+	height, err := c.GetFinalHeight(ctx, DefaultThreshold)
+	if err == nil || errors.Is(err, ErrStale) {
+		return height, nil
+	}
+	if status, statusErr := c.GetStatus(ctx); statusErr == nil && status.FinalizedHeight != 0 {
+		if last, proofErr := c.proveCommit(ctx, status.FinalizedHeight, DefaultThreshold, nil); proofErr == nil && last.commit.Time > types.NewTimestamp(instant) {
+			return status.FinalizedHeight, nil
+		}
+	}
+	return 0, err
 }

@@ -35,6 +35,7 @@ type DepositRange struct {
 	// Addresses are 1 to 10,000 recipients.
 	Addresses []Address
 	// From is the Next of the last stored page. The zero value is the first block, which takes an archive node.
+	// The stream fails with ErrForeignPosition if it is of another chain, or names none on a chain with a predecessor.
 	From Position
 	// Threshold is the lowest threshold at which a deposit must be final.
 	Threshold Percent
@@ -59,6 +60,7 @@ func (c *Client) StreamDeposits(ctx context.Context, selected DepositRange) iter
 		if count := len(selected.Addresses); count == 0 || count > api.MaxDepositAddresses {
 			err = fmt.Errorf("the range has %d addresses, expected 1 to %d", count, api.MaxDepositAddresses)
 		}
+		err = cmp.Or(err, c.checkStoredPosition(selected.From))
 		reader := &depositReader{Client: c, threshold: threshold, isSelected: map[Address]bool{}, next: selected.From, yield: yield}
 		for _, address := range selected.Addresses {
 			reader.addresses, reader.isSelected[address] = append(reader.addresses, address), true
@@ -94,7 +96,7 @@ func (r *depositReader) yieldPage(entries []api.HistoryEntry, next Position) err
 	entries = slices.DeleteFunc(entries, func(entry api.HistoryEntry) bool {
 		return !proof.IsDeposit(&entry.Entry, r.isSelected) || entry.IsBefore(r.next) || !entry.IsBefore(next)
 	})
-	if r.next = next; !r.yield(DepositPage{exportHistoryEntries(r.getLatestNetwork(), sortEntries(entries)), next}, nil) {
+	if r.next = next; !r.yield(DepositPage{exportHistoryEntries(r.getLatestNetwork(), sortEntries(entries)), r.addChainID(next)}, nil) {
 		return errVisitStopped
 	}
 	return nil

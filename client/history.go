@@ -59,10 +59,13 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 	if request.Limit < 0 || request.Limit > api.MaxHistoryLimit {
 		return HistoryPage{}, fmt.Errorf("history limit is %d, expected 0 to %d", request.Limit, api.MaxHistoryLimit)
 	}
+	if err := c.checkPositionChain(request.From); err != nil {
+		return HistoryPage{}, err
+	}
 	selected := HistoryRange{Address: request.Address, From: request.From.Height, To: request.ToHeight}
 	page.FinalHeight, err = c.visitHistory(ctx, selected, 0, func(entry *api.HistoryEntry) bool {
 		if len(page.Entries) == cmp.Or(request.Limit, api.DefaultHistoryLimit) {
-			page.Next = new(entry.Position)
+			page.Next = new(c.addChainID(entry.Position))
 		} else if !entry.IsBefore(request.From) {
 			page.Entries = append(page.Entries, exportHistoryEntry(c.getLatestNetwork(), entry))
 		}
@@ -74,7 +77,7 @@ func (c *Client) ListAccountTransfers(ctx context.Context, request HistoryReques
 	case err != nil && !errors.Is(err, ErrStale):
 		return HistoryPage{}, err
 	case request.ToHeight == 0 && page.FinalHeight < request.From.Height && request.From.Index != 0:
-		page.Next = &request.From
+		page.Next = new(c.addChainID(request.From))
 	case request.ToHeight == 0:
 		// A poller that continues after FinalHeight must not get an entry twice from a node that is further behind.
 		page.FinalHeight = max(page.FinalHeight, max(request.From.Height, 1)-1)

@@ -24,6 +24,8 @@ type Network struct {
 	Parameters Parameters
 	// PredecessorChainID is the chain whose export has the genesis accounts, or zero. ChainID does not cover it.
 	PredecessorChainID Hash
+	// CreatedAt is the time at which the genesis was built, or zero. Earlier times belong to the predecessor.
+	CreatedAt time.Time
 	// Anchor is the epoch from which trust begins. LoadGenesis sets it to the genesis itself.
 	Anchor Anchor
 	// Genesis is the contents of the genesis file.
@@ -69,7 +71,7 @@ func exportNetwork(document *genesis.Document, network *chain.Network, err error
 	}
 	contents, err := json.Marshal(document)
 	return &Network{
-		ChainID: network.ChainID, Parameters: Parameters(network.Parameters), PredecessorChainID: network.PredecessorChainID,
+		ChainID: network.ChainID, Parameters: Parameters(network.Parameters), PredecessorChainID: network.PredecessorChainID, CreatedAt: exportTime(network.CreatedAt),
 		Validators: exportValidatorSet(network.Validators), Anchor: Anchor{ConfirmedAt: exportTime(network.StartTime)}, Genesis: contents,
 	}, err
 }
@@ -87,5 +89,8 @@ func importNetwork(network *Network) (*membership.History, error) {
 		return nil, fmt.Errorf("anchor %s is not of this genesis", anchor)
 	}
 	imported := &chain.Network{ChainID: network.ChainID, Validators: set, Parameters: chain.Parameters(network.Parameters), PredecessorChainID: network.PredecessorChainID}
+	if !network.CreatedAt.IsZero() {
+		imported.CreatedAt = types.NewTimestamp(network.CreatedAt)
+	}
 	return membership.NewVerifierHistory(imported, membership.Anchor{Epoch: network.Anchor.Epoch, Hash: network.Anchor.Hash}, sigverify.New()), nil
 }

@@ -166,7 +166,7 @@ func TestReadsAreVerified(t *testing.T) {
 			},
 			"history": func(client *Client) (bool, error) {
 				page, err := client.ListAccountTransfers(t.Context(), HistoryRequest{Address: signed.Sender, From: Position{Height: 2}, Limit: 1})
-				return len(page.Entries) == 1 && page.Entries[0].ID == id && *page.Next == Position{Height: 3}, err
+				return len(page.Entries) == 1 && page.Entries[0].ID == id && *page.Next == Position{Height: 3, ChainID: client.network.ChainID}, err
 			},
 		} {
 			client, _ := startClient(t, ledger, Config{}, &tamperingBackend{Chain: ledger})

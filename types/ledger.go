@@ -45,6 +45,8 @@ type Position struct {
 	Height Height
 	// Index is the entry's index in its block.
 	Index uint32
+	// ChainID is set in the Next of a page. Store it too, because heights start again on the successor of an exported chain.
+	ChainID Hash `json:",omitzero"`
 }
 
 // IsBefore reports whether p precedes other in the finalized order.

@@ -96,6 +96,8 @@ type Network struct {
 	Parameters Parameters
 	// PredecessorChainID is the chain whose export has the genesis accounts, or zero.
 	PredecessorChainID Hash
+	// CreatedAt is the time at which the genesis was built, or 0.
+	CreatedAt Timestamp
 
 	// The following fields are zero in epoch 0.
 

@@ -26,7 +26,10 @@ const MAX_LAG_MS = 5000;
 export interface DepositOptions {
   /** 1 to 10,000 Bech32m addresses. */
   readonly addresses: readonly string[];
-  /** The next of the last stored page. The default is the first block, which takes an archive node. */
+  /**
+   * The next of the last stored page. The default is the first block, which takes an archive node.
+   * The stream fails if it is of another chain, or names none on a chain with a predecessor.
+   */
   readonly from?: Position;
   /**
    * Lets any one node select the deposits, which spares a large set the download of every block. It is off because that
@@ -71,6 +74,10 @@ export class DepositReader {
   async *streamPages(): AsyncGenerator<DepositPage, never> {
     const { from = { height: 1, index: 0 }, signal, onRetry } = this.options;
     let next = { height: Math.max(parseInteger("from.height", from.height), 1), index: parseInteger("from.index", from.index) };
+    const chainId = bytesToHex(this.chain.network.chainId);
+    requireCondition((from.chainId ?? chainId) === chainId, `from.chainId is ${String(from.chainId)}, expected ${chainId}; read that chain to its end, and this one without from`);
+    requireCondition(from.chainId === chainId || !this.chain.network.predecessorChainId || comparePositions(next, { height: 1, index: 0 }) === 0,
+      `from has no chainId, so it may be of the exported chain; if so, omit from, and otherwise set its chainId to ${chainId}`);
     for (;;) {
       const page = await this.#readPage(next).catch((error: unknown) => {
         if (signal?.aborted || (error instanceof AggregateError && error.errors.every(isPruned))) throw error;
@@ -79,7 +86,7 @@ export class DepositReader {
       if (page) {
         const deposits = this.#selectDeposits(page, next);
         next = page.next;
-        yield { deposits, next };
+        yield { deposits, next: { ...next, chainId } };
       } else {
         await waitForDuration(RETRY_DELAY_MS, signal);
       }

@@ -17,6 +17,8 @@ const STATE_TIMEOUT_MS = 5000;
 export interface Position {
   readonly height: number;
   readonly index: number;
+  /** In hex. The next of a page has it. Store it too, because heights start again on the successor of an exported chain. */
+  readonly chainId?: string;
 }
 
 /** All entries of an account from some height up to that of state. */

@@ -18,8 +18,8 @@ import {
   ListAccountTransfersResponseSchema, ReadBlocksResponseSchema, ReadDepositsResponseSchema, SubmitStreamResponseSchema, type TaggedResultSchema,
 } from "../src/generated/bulrush/v1/bulrush_pb.js";
 import {
-  Client, createSigner, type DepositPage, type FinalResult, formatAddress, type Network, parseGenesis, parseKeyFile, type PaymentStore, type Signer, VerificationError,
-  verifyProofFile,
+  Client, createSigner, type DepositPage, type FinalResult, formatAddress, type Network, parseGenesis, parseKeyFile, type PaymentStore, type Position, type Signer,
+  VerificationError, verifyProofFile,
 } from "../src/index.js";
 import { Devnet, waitUntil } from "./devnet.js";
 import type { PageInput, payAndVerify } from "./page.js";
@@ -160,6 +160,27 @@ test("no node can hide or forge a deposit, and a reference arrives unchanged", a
     const { deposits }: DepositPage = (await deceived.client.streamDeposits({ ...options, from: paid }).next()).value;
     assert.deepEqual([deposits.map((deposit) => [deposit.id, deposit.amount, deposit.reference]), deceived.changedCount], [[[paid.id, 1000, reference]], changeCount]);
   }
+});
+
+test("a position or a time of an exported chain is refused on its successor", async () => {
+  const { address } = await createAccount();
+  const paid = await client.sendPayment(payer, new MemoryStore(), { recipient: address, amount: 1000 });
+  assert.ok(paid.status === "final");
+  // The chain id does not cover the predecessor.
+  const successor = { ...network, predecessorChainId: new Uint8Array(32).fill(7) };
+  const readPage = async (trusted: Network, from?: Position): Promise<DepositPage> => (
+    (await new Client({ network: trusted, nodes: devnet.nodeUrls }).streamDeposits({ addresses: [address], from }).next()).value);
+  const { next } = await readPage(successor);
+  const stored = JSON.parse(JSON.stringify({ ...next, height: paid.height })) as Position;
+  assert.equal((await readPage(successor, stored)).deposits[0]?.id, paid.id);
+  await assert.rejects(readPage(network, { ...stored, chainId: "07".repeat(32) }), /from.chainId is 0707/);
+  await assert.rejects(readPage(successor, { height: paid.height + 1, index: 0 }), /may be of the exported chain/);
+
+  await devnet.runCommand("statement", address, "--since", "2020-01-01", "--node", devnet.manifest.archive.api_url, "--out", "early.json");
+  const contents = readFileSync(join(devnet.directory, "early.json"), "utf8");
+  await verifyProofFile(network, contents);
+  await verifyProofFile({ ...successor, createdAtMs: Date.UTC(2019, 0) }, contents);
+  await assert.rejects(verifyProofFile(successor, contents), /before the genesis/);
 });
 
 test("the deposit service credits each payment once while it and validators are killed, as the statement confirms", async () => {

@@ -137,7 +137,8 @@ func (d *Document) BuildNetwork() (*chain.Network, error) {
 		return nil, err
 	}
 	network := &chain.Network{ChainID: d.computeChainID(), Validators: validators, Parameters: d.Parameters, PredecessorChainID: d.PredecessorChainID}
-	network.StartTime = 1000 * chain.Timestamp(d.CreatedAt)
+	network.CreatedAt = 1000 * chain.Timestamp(d.CreatedAt)
+	network.StartTime = network.CreatedAt
 	members := make([]membership.Member, len(d.Validators))
 	for index, validator := range d.Validators {
 		members[index] = membership.Member{Name: validator.Name, OperatorKey: validator.OperatorKey, Address: validator.Address}

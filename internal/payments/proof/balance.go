@@ -126,6 +126,8 @@ func (b *Balance) deriveState(
 	account := earlier
 	if account.Height, account.Time = cutoff.Height, 0; cutoff.Height != 0 {
 		account.Time = commits[cutoff.Height].Time
+	} else if err := CheckGenesisTime(network, cutoff.Time); err != nil {
+		return earlier, fmt.Errorf("%w: %w", chain.ErrInvalid, err)
 	}
 	if !commits[max(cutoff.Height, 1)].IsExtended || account.Time > cutoff.Time || commits[cutoff.Height+1].Time <= cutoff.Time {
 		return earlier, fmt.Errorf("%w: block %d is not the last one at the time %d", chain.ErrInvalid, cutoff.Height, cutoff.Time)

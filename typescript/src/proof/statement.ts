@@ -129,6 +129,10 @@ export class StatementVerifier {
       const [cutoffMs, timeMs] = [parseInteger("time_ms", cutoff.time_ms), height === 0 ? 0 : this.#getCommit(height).timeMs];
       const isLast = cutoffMs > 0 && this.#getCommit(Math.max(height, 1)).stateRoot && timeMs <= cutoffMs && this.#getCommit(height + 1).timeMs > cutoffMs;
       requireCondition(isLast, `block ${height} is not the last one at the time ${cutoffMs}`);
+      // The time of the build is rounded down to seconds.
+      const { predecessorChainId, createdAtMs } = this.network;
+      requireCondition(height > 0 || !predecessorChainId || (createdAtMs !== 0 && cutoffMs >= createdAtMs + 1000),
+        `the time ${cutoffMs} is before the genesis of this chain, so only the exported chain has its balance`);
       const applied = entries.filter((entry) => entry.height <= height);
       state = {
         ...earlier, height, timeMs, exists: earlier.exists || applied.length > 0 || (equalBytes(this.publicKey, TREASURY) && height > 0),
