@@ -160,5 +160,5 @@ func TestFaucetBelowTheCurrentMinimumBalanceStartsAndRefuses(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	server := ledger.StartServer(t, rpc.Config{Faucet: &rpc.FaucetConfig{Key: keys.Generate(), Amount: 100, GrantsPerHour: 1}})
 	request := fmt.Sprintf(`{"address":"%s"}`, keys.Generate().GetPublicKey())
-	expectContains(t, postJSON(t, server, "RequestFunds", request), "unimplemented", "creating an account takes 1000")
+	expectContains(t, postJSON(t, server, "RequestFunds", request), "failed_precondition", "creating an account takes 1000")
 }
