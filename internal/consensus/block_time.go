@@ -12,6 +12,9 @@ import (
 const (
 	// MaxClockLead is the most by which a block's time may exceed the clock of a validator that confirms it.
 	MaxClockLead = time.Second
+	// MaxVotedClockLead applies instead once over a third of the weight has voted for the block, so that clocks which are
+	// a few seconds slow cost no rounds. It is far below the lifetime of a transfer.
+	MaxVotedClockLead = 5 * time.Second
 	// maxUncertifiedTimedRounds is the number of rounds without a certificate after which leaders stop
 	// advancing the time, since the clocks may be the cause.
 	maxUncertifiedTimedRounds = 4
@@ -27,13 +30,18 @@ func (c *Core) chooseBlockTime(parent *dag.Block) chain.Timestamp {
 	return max(parent.Time, c.config.Host.GetWallTime())
 }
 
-// isAheadOfClock reports whether proposal votes for a new block whose time no honest validator is known to accept.
+// isAheadOfClock reports whether proposal votes for a new block whose time is further ahead than its votes justify. The time
+// never moves back, so a large lead needs a majority, which rule V3 would impose on the node anyway.
 // Citations prove nothing here, because witnesses and proposals cite every valid unit.
 func (c *Core) isAheadOfClock(proposal *dag.Unit) bool {
-	block := proposal.Vote
-	return votesForNewBlock(proposal) && block.Time > block.Parent.Time &&
-		block.Time > c.config.Host.GetWallTime().Add(MaxClockLead) &&
-		!c.validators.ExceedsOneThird(c.sumSupportingWeight(block))
+	block, now := proposal.Vote, c.config.Host.GetWallTime()
+	switch {
+	case !votesForNewBlock(proposal) || block.Time <= block.Parent.Time || block.Time <= now.Add(MaxClockLead):
+		return false
+	case block.Time <= now.Add(MaxVotedClockLead):
+		return !c.validators.ExceedsOneThird(c.sumSupportingWeight(block))
+	}
+	return 2*c.sumSupportingWeight(block) <= c.validators.TotalWeight-c.graph.GetFaultyWeight()
 }
 
 // hasExpiredChange reports whether proposal votes for a new block with a change that has expired by the local clock, and that no

@@ -113,3 +113,39 @@ func TestTimeCatchesUpAfterAStall(t *testing.T) {
 		t.Errorf("the last block's time leads by %s, expected the true time", record.lastLead)
 	}
 }
+
+// Scrambled links make validators see the votes of all fast clocks before they confirm.
+func TestFastClocksOfUnderHalfTheWeightBarelyAdvanceTheTime(t *testing.T) {
+	t.Parallel()
+	for _, clockError := range []time.Duration{consensus.MaxVotedClockLead + 2*time.Second, day} {
+		for seed := range uint64(4) {
+			scenario := NewScenario(seed, 7)
+			for index := range 3 {
+				scenario.Nodes[index].ClockError = clockError
+			}
+			scenario.Faults = []Fault{{Kind: FaultScramble, Nodes: listIndexes(0, 7), Duration: 10 * time.Second, Period: 300 * time.Millisecond}}
+			record := scenario.recordBlockTimes()
+			requireFault(t, runChecked(t, scenario), FaultScramble)
+			if record.maxLead > consensus.MaxVotedClockLead || record.maxProposedLead <= consensus.MaxVotedClockLead {
+				t.Errorf("seed %d: final times lead by up to %s and proposed ones by %s, expected only the latter above %s",
+					seed, record.maxLead, record.maxProposedLead, consensus.MaxVotedClockLead)
+			}
+		}
+	}
+}
+
+// A fast majority cannot be distinguished from a slow minority after a stall (journal/decisions/block-time.md).
+func TestLimitFastClocksOfAMajorityAdvanceTheTime(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, "validators have no other source of time than their clocks", func() error {
+		scenario := newLongEraScenario(7)
+		for index := range 4 {
+			scenario.Nodes[index].ClockError = day
+		}
+		record := scenario.recordBlockTimes()
+		if runChecked(t, scenario); record.lastLead > consensus.MaxVotedClockLead {
+			return fmt.Errorf("the last block's time leads by %s", record.lastLead)
+		}
+		return nil
+	})
+}
