@@ -336,3 +336,23 @@ func TestExpiredGenesisTrustsNoSingleOneOfSeveralNodes(t *testing.T) {
 		}
 	})
 }
+
+// silentTransitionsBackend gives neither a fresh state nor its transitions within DefaultTimeout.
+type silentTransitionsBackend struct{ waitingBackend }
+
+func (b silentTransitionsBackend) GetHistory() *membership.History {
+	time.Sleep(2 * DefaultTimeout)
+	return b.Chain.GetHistory()
+}
+
+func TestReadNamesTheMissingSecondNode(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildRetiredChain(t, 1, 0)
+		client, _ := startClient(t, ledger, Config{}, nil, silentTransitionsBackend{waitingBackend{ledger}})
+		ctx, cancel := context.WithTimeout(t.Context(), DefaultTimeout)
+		defer cancel()
+		if _, err := client.GetAccount(ctx, getTestAddress(0)); !errors.Is(err, ErrAnchorExpired) {
+			t.Errorf("the error is %v, expected ErrAnchorExpired", err)
+		}
+	})
+}

@@ -91,7 +91,7 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 		// The claimant may be the only node with the proof, and without that a read can return a lower height.
 		for retryCount := 0; ; retryCount++ {
 			proved, err := c.fetchCommit(ctx, target, height, threshold)
-			isTransient := err != nil && !errors.Is(err, ErrInvalid) && !errors.As(convert.DecodeError(err), new(*PrunedError))
+			isTransient := err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrAnchorExpired) && !errors.As(convert.DecodeError(err), new(*PrunedError))
 			if !isTransient || target != claimant || retryCount == certificateRetryCount || waitForDuration(ctx, certificateRetryDelay) != nil {
 				return proved, err
 			}
