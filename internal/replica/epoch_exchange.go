@@ -206,23 +206,30 @@ func (r *Replica) addEpochs(epoch chain.Epoch, reader *codec.Reader) error {
 	return nil
 }
 
+// listObserversFrom returns the connected observers that have stated epoch or a later one, in ascending order.
+func (r *Replica) listObserversFrom(epoch chain.Epoch) []transport.PeerID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.exchange.observers)), func(peer transport.PeerID) bool {
+		return r.exchange.observers[peer] < epoch || !r.config.Transport.IsConnected(peer)
+	})
+}
+
 // requestEpochs sends a request to one validator and one observer of those that have stated a later epoch.
+// It also offers the observers to catch-up, for the blocks before the current epoch.
 func (r *Replica) requestEpochs() {
+	if r.jobs.running == nil {
+		r.deadline = min(r.deadline, r.catchUp.UpdateFallbackPeer(r.now, func() []transport.PeerID { return r.listObserversFrom(r.config.Network.Epoch) }))
+	}
 	exchange := &r.exchange
 	if exchange.requestDelay == 0 || !r.hasReached(exchange.requestAt) {
 		return
 	}
-	var validators, observers []transport.PeerID
+	var validators []transport.PeerID
 	for index := range exchange.validators {
 		if peer := transport.PeerID(index); exchange.validators[peer].epoch > r.config.Network.Epoch && r.config.Transport.IsConnected(peer) {
 			validators = append(validators, peer)
 		}
 	}
-	for _, peer := range slices.Sorted(maps.Keys(exchange.observers)) {
-		if exchange.observers[peer] > r.config.Network.Epoch && r.config.Transport.IsConnected(peer) {
-			observers = append(observers, peer)
-		}
-	}
+	observers := r.listObserversFrom(r.config.Network.Epoch + 1)
 	for _, peers := range [][]transport.PeerID{validators, observers} {
 		if len(peers) != 0 {
 			r.sendEpochNotice(peers[r.random.IntN(len(peers))], noticeRequestsEpochs)

@@ -85,6 +85,8 @@ type Client struct {
 	now, deadline time.Duration
 	mode          mode
 	peers         []peerState
+	// fallback is config.Transport.
+	fallback *fallbackTransport
 	// target is the latest verified checkpoint, or nil.
 	target *chain.Checkpoint
 	// earlierTarget is nil, or a former target that the store had not reached when a later one replaced it.
@@ -113,8 +115,10 @@ type Client struct {
 
 // NewClient returns an idle client.
 func NewClient(config ClientConfig) *Client {
+	fallback := &fallbackTransport{Transport: config.Transport, self: config.Self, observer: noPeer}
+	config.Transport = fallback
 	c := &Client{
-		config: config, executor: executor.New(config.Executor, config.Store),
+		config: config, fallback: fallback, executor: executor.New(config.Executor, config.Store),
 		peers: make([]peerState, config.Network.Validators.Len()),
 	}
 	c.averageRecordSize, c.source, c.fasterPeer = initialRecordSize, noPeer, noPeer
@@ -251,6 +255,9 @@ func (c *Client) HandleConnected(peer transport.PeerID) {
 // HandleMessage takes one response or push. Call Advance afterwards. An error is fatal.
 func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
 	c.now = now
+	if peer == c.fallback.observer {
+		peer = c.config.Self
+	}
 	if int(peer) >= len(c.peers) {
 		return nil
 	}

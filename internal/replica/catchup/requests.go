@@ -83,7 +83,7 @@ func (c *Client) initializeRequests() {
 }
 
 func (c *Client) isConnected(peer transport.PeerID) bool {
-	return peer != noPeer && peer != c.config.Self && c.config.Transport.IsConnected(peer)
+	return peer != noPeer && c.config.Transport.IsConnected(peer)
 }
 
 func (c *Client) selectRequester(key request) *requester.Requester[request] {

@@ -178,3 +178,26 @@ func TestRandomChangesKeepAttackersBelowTheNetworkThreshold(t *testing.T) {
 	t.Parallel()
 	runChecked(t, GenerateChanges(70189, 0))
 }
+
+// The removed validator is a quorum of the old set, and certifies the change while it is cut off.
+func TestNewSetFetchesTheLastBlocksFromARemovedValidator(t *testing.T) {
+	t.Parallel()
+	for _, validatorCount := range []int{2, 3} {
+		for _, snapshotInterval := range []chain.Height{4, 1024} {
+			scenario := newGovernedScenario(validatorCount)
+			scenario.Nodes[0].Weight, scenario.Parameters.SnapshotInterval = 20, snapshotInterval
+			scenario.Faults = []Fault{{Kind: FaultPartition, Nodes: []int{0}, Start: 5 * time.Second, Duration: 20 * time.Second}}
+			scenario.script = func(r *run) {
+				r.runAt(5050*time.Millisecond, func() { r.nodes[0].submitChange(r.buildRemoval(0)) })
+				r.runAt(24*time.Second, func() {
+					if height := r.nodes[1].store.GetLastCommit().Height; r.latest.Epoch != 1 || height+1 >= r.latest.FirstHeight {
+						t.Errorf("validator 1 has height %d, expected less than the last of epoch 0 in epoch %d", height, r.latest.Epoch)
+					}
+				})
+			}
+			result := runChecked(t, scenario)
+			requireFault(t, result, FaultPartition)
+			requireEpoch(t, result, 1)
+		}
+	}
+}
