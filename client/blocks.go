@@ -59,6 +59,7 @@ type blockQuery struct {
 // sends invalid data, and retries unreachable nodes until ctx ends. An error,
 // such as a *PrunedError once no node has the next block, is the last element. If some nodes
 // have pruned it and the others fail for a minute, the stream ends with an error of another type.
+// It ends with ErrThresholdUnreachable one era after a change that is certified below its threshold.
 //
 // The proof covers every field of a block. A transfer's signature is verified against its sender.
 func (c *Client) StreamBlocks(ctx context.Context, blocks BlockRange) iter.Seq2[*Block, error] {
@@ -91,7 +92,7 @@ func (c *Client) visitPages(ctx context.Context, query blockQuery, visit func([]
 			reviewedAt, policy.fallback = time.Now(), source.Load()
 			source.Store(c.nodes.selectNode(rand.Uint64(), policy.fallback))
 		}
-		page, readErr := queryStream(ctx, c, policy, func(ctx context.Context, target *node) ([]*api.Block, error) {
+		page, readErr := queryStreamPage(ctx, c, policy, query.From, query.Threshold, func(ctx context.Context, target *node) ([]*api.Block, error) {
 			return c.readPage(ctx, target, remaining)
 		})
 		if readErr != nil {

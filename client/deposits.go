@@ -158,7 +158,7 @@ func (r *depositReader) requestSelection(ctx context.Context, target *node, with
 func (r *depositReader) readSelection(ctx context.Context) error {
 	policy := queryPolicy{preferred: &r.readNode, hedgeDelay: depositWaitTime + blockHedgeDelay}
 	from := *r // A canceled call may still read it.
-	received, err := queryStream(ctx, r.Client, policy, func(ctx context.Context, target *node) (api.HistoryPage, error) {
+	received, err := queryStreamPage(ctx, r.Client, policy, r.next.Height, r.threshold, func(ctx context.Context, target *node) (api.HistoryPage, error) {
 		response, err := from.requestSelection(ctx, target, true)
 		next := convert.DecodePosition(response.GetNext())
 		if err != nil || !from.next.IsBefore(next) {

@@ -1,4 +1,6 @@
 // Fetches and caches proved commits, and derives the present from their times.
+import { Code, ConnectError } from "@connectrpc/connect";
+
 import { AncestryVerifier } from "./ancestry.js";
 import { equalBytes, requireCondition } from "./encoding.js";
 import { DEFAULT_THRESHOLD_PERCENT, findOldestTrusted, type Network } from "./network.js";
@@ -80,6 +82,19 @@ export class ChainReader {
 
   #isTrustExpired(): boolean {
     return Date.now() - this.#confirmedAtMs > this.network.trustPeriodMs;
+  }
+
+  /** Throws if no new block can be proved at thresholdPercent, because no node has a sufficient certificate of a known change. */
+  async checkThreshold(thresholdPercent: number): Promise<void> {
+    const findWeakIndex = () => this.network.epochs.findIndex((epoch) => epoch.thresholdLimit < thresholdPercent);
+    if (findWeakIndex() < 0) return;
+    await this.nodeSet.queryNodes(async (node, signal) => {
+      if (findWeakIndex() >= 0) await this.#fetchTransitions(node, findWeakIndex(), signal);
+      if (findWeakIndex() >= 0) throw new ConnectError("the node has no better certificate", Code.FailedPrecondition);
+    }).catch((error: unknown) => {
+      const limit = this.network.epochs.at(-1)!.thresholdLimit;
+      throw new Error(`nothing was sent, because a change since the genesis is certified at only ${limit}%, expected ${thresholdPercent}%`, { cause: error });
+    });
   }
 
   /** Reports whether a certified change has halted the chain after the block at height. */

@@ -69,11 +69,11 @@ export class Client {
       const result = await submitRecord(stored);
       if (result.status !== "expired") return result;
     }
-    const signed = await this.#signPayment(signer, terms, payment, deadlineMs);
+    const signed = await this.#signPayment(signer, terms, payment, thresholdPercent, deadlineMs);
     return submitRecord(await store.compareAndSwap(stored, encodeRecord(this.network, { signed, thresholdPercent })));
   }
 
-  async #signPayment(signer: Signer, terms: PaymentTerms, payment: Payment, deadlineMs: number): Promise<SignedTransfer> {
+  async #signPayment(signer: Signer, terms: PaymentTerms, payment: Payment, thresholdPercent: number, deadlineMs: number): Promise<SignedTransfer> {
     const { expiresInSeconds = this.network.windowSeconds / 2 } = payment;
     for (;;) {
       const recent = await this.#chain.estimatePresent().catch((error: unknown) => {
@@ -81,6 +81,7 @@ export class Client {
         return waitForDuration(RETRY_DELAY_MS);
       });
       if (!recent) continue;
+      await this.#chain.checkThreshold(thresholdPercent);
       const { commit, presentMs } = recent;
       const expiresAt = Math.min(Math.ceil(presentMs / 1000 + expiresInSeconds), Math.floor(commit.timeMs / 1000) + this.network.windowSeconds);
       const paymentId = crypto.getRandomValues(new BigUint64Array(1))[0]!;

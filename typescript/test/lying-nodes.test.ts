@@ -8,7 +8,8 @@ import { formatAddress } from "../src/address.js";
 import { Client } from "../src/client.js";
 import { concatBytes, encodeUnsigned, encodeVarint, utf8ToBytes } from "../src/encoding.js";
 import { NodeSet, STRAGGLER_TIMEOUT_MS, waitForDuration } from "../src/nodes.js";
-import { ACCOUNT_KEY, buildCommit, buildSnapshot, connectNodes, current, serveCommits, serveTransitions, type Service } from "./services.js";
+import { addTransitions } from "../src/proof/epochs.js";
+import { ACCOUNT_KEY, buildCommit, buildSnapshot, connectNodes, current, serveCommits, serveTransitions, type Service, signers } from "./services.js";
 
 const ELEMENT_LIMIT = 2 ** 18;
 const END_OF_STREAM = encodeEnvelope(2, utf8ToBytes("{}"));
@@ -81,6 +82,20 @@ test("a node that lacks a transfer is called again after the read index", async 
   const getAccount: Service["getAccount"] = ({ waitForNewBlocks }) => ({ height: BigInt(calls.push(`wait ${waitForNewBlocks}`)) });
   await assert.rejects(new Client(connectNodes({ getProof, getAccount })).fetchProofFile("00".repeat(32)), /out_of_range/);
   assert.deepEqual(calls, ["proof", "wait true", "proof"]);
+});
+
+test("a payment is not signed at a threshold above that of a change", async () => {
+  // The only validator of each epoch gives 66%, so the limit is lowered after the transition is verified.
+  const getTransferParameters = async () => ({ commitChain: await current.certifyCommit({ height: 100, timeMs: Date.now() }) });
+  const sendPayment = async (service: Service) => {
+    const options = connectNodes({ getTransferParameters, ...service });
+    await addTransitions(options.network, 1, [current.transition]);
+    options.network.epochs[1] = { ...options.network.epochs[1]!, thresholdLimit: 41 };
+    const store = { loadRecord: () => Promise.resolve(undefined), compareAndSwap: () => Promise.reject(new Error("the transfer was signed")) };
+    return new Client({ ...options, thresholdPercent: 50 }).sendPayment(signers[0], store, { recipient: formatAddress(options.network, signers[1].publicKey), amount: 1 });
+  };
+  await assert.rejects(sendPayment(serveTransitions()), /certified at only 41%, expected 50%/);
+  await assert.rejects(sendPayment(serveTransitions(current)), /the transfer was signed/);
 });
 
 function repeatBytes(bytes: number[], count: number): Uint8Array {
