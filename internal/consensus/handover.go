@@ -61,10 +61,12 @@ func (c *Core) prepareHandover(last *dag.Block) {
 	}
 	start := network.GetEraStart(&chain.Checkpoint{Block: last.Header, Certificate: &chain.Certificate{Commit: c.commits[last]}})
 	nextSchedule := schedule.New(network, start)
-	handover.leaders = slices.DeleteFunc(slices.Clone(nextSchedule.GetLeaders(1)), func(leader chain.ValidatorIndex) bool {
-		return isNewKey(leader) || c.graph.IsFaulty(leader)
-	})
+	// Every scheduled leader keeps a rank, since the next era may follow its proposal.
+	handover.leaders = slices.Clone(nextSchedule.GetLeaders(1))
 	countPenalty := func(leader chain.ValidatorIndex) int {
+		if isNewKey(leader) || c.graph.IsFaulty(leader) {
+			return timelyRounds + 1
+		}
 		if !handover.wasTimely(leader) {
 			return timelyRounds
 		}

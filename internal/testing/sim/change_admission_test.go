@@ -201,3 +201,11 @@ func TestNewSetFetchesTheLastBlocksFromARemovedValidator(t *testing.T) {
 		}
 	}
 }
+
+// In these seeds, a key that has just joined proposes in round 1, and validators with a handover follow it.
+func TestValidatorsFollowANewKeyInTheFirstRoundOfItsEpoch(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{888, 2105} {
+		runChecked(t, GenerateChanges(seed, 0))
+	}
+}
