@@ -34,9 +34,12 @@ func (c *Core) chooseBlockTime(parent *dag.Block) chain.Timestamp {
 // never moves back, so a large lead needs a majority, which rule V3 would impose on the node anyway.
 // Citations prove nothing here, because witnesses and proposals cite every valid unit.
 func (c *Core) isAheadOfClock(proposal *dag.Unit) bool {
-	block, now := proposal.Vote, c.config.Host.GetWallTime()
-	switch {
-	case !votesForNewBlock(proposal) || block.Time <= block.Parent.Time || block.Time <= now.Add(MaxClockLead):
+	block := proposal.Vote
+	if !votesForNewBlock(proposal) || block.Time <= block.Parent.Time {
+		return false
+	}
+	switch now := c.config.Host.GetWallTime(); {
+	case block.Time <= now.Add(MaxClockLead):
 		return false
 	case block.Time <= now.Add(MaxVotedClockLead):
 		return !c.validators.ExceedsOneThird(c.sumSupportingWeight(block))
