@@ -63,6 +63,22 @@ func (h *loggedHome) replayRecord(kind byte, reader *codec.Reader, era chain.Era
 	return true
 }
 
+// convertAfterRotation returns what home, whose log is of a retired key, becomes for the new key.
+// Only the home that owned the old key's lease and had its units is the first home of the new one.
+// A log from before the old key's last era cannot show that, because the lease may have moved since.
+func (r *Replica) convertAfterRotation(home signing.Home) signing.Home {
+	graph := r.core.GetDAG()
+	index, wasValidator := graph.Validators.FindIndex(r.loggedKey)
+	_, isLastEra := r.config.Network.FindByEra(r.era + 1).Validators.FindIndex(r.config.PublicKey)
+	if wasValidator && (!isLastEra || !home.OwnsLease(&graph.Start.Leases[index])) {
+		// An override for an earlier lease would match the wildcard of the new key.
+		home.HasOverride = false
+	} else if !home.LacksUnits && home.ID != (chain.HomeID{}) {
+		home.SetOverride(0)
+	}
+	return home
+}
+
 // ConfirmMove durably records the operator's statement that the key has signed nothing since the log in
 // directory was copied, and that the original never runs again. The home may then resume the lease of the log's era.
 func ConfirmMove(fileSystem storage.FS, directory string) error {

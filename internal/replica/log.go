@@ -110,9 +110,8 @@ func (r *Replica) readEraRecord(reader *codec.Reader, home *loggedHome) error {
 	}
 	chainID, publicKey := chain.ReadHash(reader), chain.PublicKey(chain.ReadHash(reader))
 	r.loggedKey = publicKey
-	isSuccessor := membership.GetState(network).IsRetired(publicKey)
-	if chainID != network.ChainID || (publicKey != r.config.PublicKey && !isSuccessor) {
-		return fmt.Errorf("signing state belongs to key %s on chain %s, expected key %s on chain %s", publicKey, chainID, r.config.PublicKey, network.ChainID)
+	if chainID != network.ChainID || (r.isValidator && r.hasForeignLog()) {
+		return r.describeForeignLog(chainID)
 	}
 	if version == 1 {
 		home.starts.replayRecord(recordFirstEra, reader)
@@ -134,6 +133,16 @@ func (r *Replica) readEraRecord(reader *codec.Reader, home *loggedHome) error {
 		r.finalHeights[index] = chain.Height(reader.ReadUvarint(1<<64 - 1))
 	}
 	return reader.Finish()
+}
+
+// hasForeignLog reports whether the log is of another key, which no known epoch has retired.
+func (r *Replica) hasForeignLog() bool {
+	return r.loggedKey != r.config.PublicKey && !membership.GetState(r.config.Network).IsRetired(r.loggedKey)
+}
+
+func (r *Replica) describeForeignLog(loggedChainID chain.Hash) error {
+	return fmt.Errorf("signing state belongs to key %s on chain %s, expected key %s on chain %s; restore the right key or data, or, if the "+
+		"data is from before a rotation of the key, run `bulrush discard-signing-state`", r.loggedKey, loggedChainID, r.config.PublicKey, r.config.Network.ChainID)
 }
 
 // encodePayloadPrefix returns the part of a payload record that precedes the payload.
@@ -201,9 +210,8 @@ func (r *Replica) openLog() error {
 		return fmt.Errorf("open the write-ahead log in %s: %w", r.config.Directory, err)
 	}
 	hasNewKey := r.log != nil && r.loggedKey != r.config.PublicKey
-	// The home that had the old key's units is the first home of the new key.
-	if hasNewKey && !home.LacksUnits && home.ID != (chain.HomeID{}) {
-		home.SetOverride(0)
+	if hasNewKey {
+		home = r.convertAfterRotation(home)
 	}
 	if !r.isValidator {
 		r.core, r.observerHome = nil, home
@@ -240,6 +248,11 @@ func (r *Replica) replayLog() (signing.Home, error) {
 	r.evidence = append(r.evidence, r.core.ListEvidence()...)
 	r.bindLoggedEvidence()
 	isCopy, err := r.getLogFiles().isCopyOf(home.files)
+	// A backup can be older than the rotation to the node's key, which then fetches that epoch as an observer.
+	// Files that are no copy may be the only signing state of the other key.
+	if err == nil && !isCopy && r.hasForeignLog() {
+		return signing.Home{}, errors.Join(r.describeForeignLog(r.config.Network.ChainID), log.Close())
+	}
 	if isCopy = isCopy || (r.isValidator && home.files != logIdentity{} && log.WasOverwritten()); isCopy || home.hasMoved {
 		r.noteLostHeights()
 	}

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
+)
+
+// The copy has started before the rotation, and has seen no unit that its log lacks.
+func TestOnlyTheOwnerOfTheOldLeaseIsTheFirstHomeOfARotatedKey(t *testing.T) {
+	t.Parallel()
+	for _, isCopy := range []bool{false, true} {
+		scenario := NewScenario(1, 5)
+		scenario.AddChange(Change{Kind: membership.RotateKey, Nodes: []int{0}, Start: 5 * time.Second})
+		scenario.script = func(r *run) {
+			subject := r.nodes[0]
+			oldSigner := subject.signer
+			r.runAt(4*time.Second, func() {
+				r.dropsMessage = func(sender, _ *node, encoded []byte) bool {
+					return sender == subject && r.decodeLeaseRequest(encoded) != nil
+				}
+				if isCopy {
+					subject.restoreDisk(subject.disk.CopyFiles())
+				}
+			})
+			r.runWhen(func() bool { return subject.isRunning() && subject.signer != oldSigner }, func() {
+				if r.dropsMessage = nil; subject.replica.OwnsLease() == isCopy {
+					t.Errorf("isCopy %t: the home owns the lease of the new key: %t", isCopy, subject.replica.OwnsLease())
+				}
+			})
+		}
+		requireEpoch(t, runChecked(t, scenario), 1)
+	}
+}
+
+// Another home can have taken the lease while this one was stopped.
+func TestHomeThatMissedTheLastEraOfItsKeyIsNoFirstHome(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 5)
+	scenario.AddChange(Change{Kind: membership.RotateKey, Nodes: []int{0}, Start: 7 * time.Second})
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: 4 * time.Second, Duration: 7 * time.Second}}
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		oldSigner := subject.signer
+		r.runWhen(func() bool { return subject.isRunning() && subject.signer != oldSigner }, func() {
+			if subject.replica.OwnsLease() {
+				t.Error("the home owns the lease of the new key")
+			}
+		})
+	}
+	requireEpoch(t, runChecked(t, scenario), 1)
+}
