@@ -37,6 +37,7 @@ func (n *testNode) truncateLogAfterVote(t *testing.T) {
 	payloadIndex := slices.IndexFunc(records, func(record []byte) bool { return record[0] == recordPayload })
 	voteIndex := payloadIndex + slices.IndexFunc(records[payloadIndex:], func(record []byte) bool { return record[0] == consensus.FirstRecordKind })
 	testutil.RequireNoError(t, errors.Join(log.Rotate(records[:voteIndex+1]...), log.Close(), home.ConfirmMove(n.directory)))
+	n.removeMarkers(t)
 }
 
 // The home has voted for the transfer's block, and has not learned that it is final.

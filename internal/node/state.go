@@ -104,6 +104,7 @@ func (s *chainState) buildReplicaConfig(store *blockstore.Store, replicated appl
 		FS: storage.OSFS{}, Directory: s.home.GetPath(home.SigningDirectory), Store: store, Application: replicated, Transport: peers,
 		Listener: replica.NoListener{}, Profiler: replica.NoProfiler{}, Reads: freshness.NoReads{},
 		NewWorker: replica.NewInlineWorker, QueueObserverWork: replica.RunWorkInline,
+		Markers:     selectMarkerLocation(logger),
 		Connections: offlineConnections{}, IsRetired: s.home.IsRetired(),
 		UplinkBytesPerSecond: s.home.Config.Peers.UplinkMbit * 1_000_000 / 8,
 		Threshold:            chain.Percent(settings.ThresholdPercent), Timing: settings.GetTiming(), Seed: rand.Uint64(), Logger: logger,

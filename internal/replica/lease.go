@@ -14,7 +14,7 @@ func (r *Replica) openSigning(home signing.Home, start *chain.EraStart) {
 	r.signing = signing.NewMachine(signing.Config{
 		Network: r.config.Network, Self: r.self, Key: r.config.Signer, Seed: seed,
 		MaxRules: chain.LatestRulesVersion, TakesOver: r.config.TakesOver,
-	}, home, start, r.now)
+	}, r.checkMarker(home), start, r.now)
 	// Nothing else may use the key.
 	r.config.Signer = nil
 	r.announceLeases(start)

@@ -99,6 +99,7 @@ func (r *Replica) ReportRecoveredState() error {
 		r.syncLog()
 	}
 	if r.err == nil {
+		r.markOwnUnits()
 		r.reportProofs()
 		r.reportFinality()
 	}
@@ -215,13 +216,32 @@ func (r *Replica) reportCertifiedHeights() {
 	if certificate != nil && certificate.Commit.Height > r.finalHeights[1] && r.isSafeCertificate(certificate) &&
 		r.hasReached(r.recovery.certifiedReportAt) {
 		r.recovery.certifiedReportAt = r.now + certifiedReportInterval
-		if err := r.config.Store.Sync(); err != nil {
-			r.recordFailure(fmt.Errorf("sync the block store: %w", err))
-			return
-		}
-		r.raiseCertified(certificate)
+		r.raiseStoredCertificate(certificate)
 	}
-	if r.hasUnsyncedFinality() {
+	if r.err == nil && r.hasUnsyncedFinality() {
 		r.syncLog()
 	}
+}
+
+// reportEraStart precedes the start of the core, which raises the final heights only with a block of its own era.
+// A validator enters an epoch before it has fetched the blocks of the last, and so has raised no height then.
+func (r *Replica) reportEraStart() {
+	if r.err != nil || r.isRunning || r.checkpoint == nil {
+		return
+	}
+	certificate := r.checkpoint.Certificate
+	if height := certificate.Commit.Height; r.finalHeights[1] < height && height <= r.config.Store.GetLastCommit().Height && r.isSafeCertificate(certificate) {
+		if r.raiseStoredCertificate(certificate); r.err == nil {
+			r.syncLog()
+		}
+	}
+}
+
+// raiseStoredCertificate is raiseCertified for a block that may not be durable yet.
+func (r *Replica) raiseStoredCertificate(certificate *chain.Certificate) {
+	if err := r.config.Store.Sync(); err != nil {
+		r.recordFailure(fmt.Errorf("sync the block store: %w", err))
+		return
+	}
+	r.raiseCertified(certificate)
 }

@@ -50,6 +50,8 @@ type Config struct {
 	Application application.Application
 	Transport   transport.Transport
 	Connections transport.Connections
+	// Markers must not be on the disk of Directory.
+	Markers MarkerLocation
 	// HasUpstreams is set if the peers of an observer are nodes that its operator has named, instead of the validators with their ids.
 	HasUpstreams bool
 	// Call Advance after a read has begun in Reads.
@@ -131,6 +133,7 @@ type Replica struct {
 	logState
 
 	barrier             readBarrier
+	marker              progressMarker
 	participation       participationState
 	inventories         inventoryState
 	eraChange           eraState
@@ -196,6 +199,9 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	if err := executor.New(config.Application, config.Store).FinishReplay(r.finalHeights[1]); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
+	if !r.isValidator {
+		r.checkMarker(signing.Home{})
+	}
 	r.initializeFreshness()
 	r.beginStartup()
 	r.restoreCheckpoint()
@@ -220,7 +226,7 @@ func (r *Replica) getSelfID() transport.PeerID {
 
 // Close releases the log.
 func (r *Replica) Close() error {
-	if r.log == nil {
+	if r.closeMarker(); r.log == nil {
 		return nil
 	}
 	return r.log.Close()
@@ -311,6 +317,7 @@ func (r *Replica) advanceComponents() {
 		r.advanceStartup()
 		r.updateStandbyMode()
 		r.advanceSigning()
+		r.reportEraStart()
 		r.resumeCore()
 		r.reportCertifiedBlock()
 		r.reportCertifiedHeights()
@@ -387,6 +394,9 @@ func (r *Replica) advanceCore() bool {
 func (r *Replica) sendOutput(output *consensus.Output) {
 	if r.err != nil {
 		return
+	}
+	if output.MustSync {
+		r.markOwnUnits()
 	}
 	r.markOutput(output)
 	for _, proposal := range output.Proposals {

@@ -143,6 +143,7 @@ func (r *Replica) reportFinality() {
 			r.markMilestone(MilestoneFinal, 0, int(height))
 		}
 		r.reports.heights = heights
+		r.raiseMarker(progress{finalHeight: heights[1]})
 		r.config.Listener.OnFinality(&r.reports.heights)
 	}
 }

@@ -36,11 +36,13 @@ func (s *service) ListAccountTransfers(
 			return nil, err
 		}
 	}
+	threshold := max(query.Threshold, chain.NetworkThreshold)
+	wasCurrent := s.isCurrent(threshold)
 	response, err := s.readHistoryPage(ctx, query, request.Msg.GetWithPath())
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}
-	response.IsStale = !s.isCurrent(max(query.Threshold, chain.NetworkThreshold))
+	response.IsStale = !wasCurrent || !s.isCurrent(threshold)
 	return connect.NewResponse(response), nil
 }
 

@@ -72,6 +72,11 @@ func (n *node) checkFreshness() {
 	if n.state.IsInService() && n.continuity != replica.ContinuityVerified {
 		n.recordViolation(CheckFreshness, "is in state %s before it has caught up with its start", n.state)
 	}
+	if n.state == replica.StateVoting {
+		if startHeight := n.replica.GetCore().GetDAG().Genesis.Height; n.heights[1] < startHeight && startHeight <= n.store.GetLastCommit().Height {
+			n.recordViolation(CheckFreshness, "votes with the final height %d in an era that starts at the executed height %d", n.heights[1], startHeight)
+		}
+	}
 	blocks, height := n.run.payloadBlocks, n.store.GetLastCommit().Height
 	// Over a third of the weight can finalize a recent block on another branch.
 	if n.run.safeThreshold > chain.NetworkThreshold+1 || !n.state.IsInService() || len(blocks) == 0 || blocks[len(blocks)-1].height <= height {

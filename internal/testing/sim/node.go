@@ -27,6 +27,9 @@ const (
 	epochDirectory  = "epochs"
 )
 
+// markerDirectory is the directory in a node's memory.
+const markerDirectory = "markers"
+
 const (
 	// maxBatchDelay bounds the random time between a message and the next Advance. Messages inside it form a batch.
 	maxBatchDelay = 2 * time.Millisecond
@@ -48,6 +51,8 @@ type node struct {
 	signers []*testkit.Signer
 	logger  *slog.Logger
 	disk    *memfs.FS
+	// memory has the progress markers. It is nil from a reboot to the next start, and a fault that replaces data reboots.
+	memory *memfs.FS
 
 	// processor is nil if the node computes for free.
 	processor *processor
@@ -172,7 +177,15 @@ func (n *node) openComponents() (err error) {
 		return err
 	}
 	n.application.BeforeFlush = n.store.Sync
+	// An attacker does not let its markers reveal a rollback.
+	if n.memory == nil || !n.isHonest() {
+		n.memory = memfs.New(0)
+		if err := n.memory.CreateDirectory(markerDirectory); err != nil {
+			return err
+		}
+	}
 	n.replica, err = replica.Open(replica.Config{
+		Markers: replica.MarkerLocation{FS: n.memory, Directory: markerDirectory},
 		Network: network, Epochs: n.epochs, HasNextKey: n.hasKeyIn,
 		PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
@@ -207,7 +220,7 @@ func (n *node) stopProcess(isPowerLoss bool) {
 	var detectionDelay time.Duration
 	if isPowerLoss {
 		n.disk.Crash()
-		detectionDelay = deadConnectionTimeout
+		n.memory, detectionDelay = nil, deadConnectionTimeout
 	} else {
 		n.disk.Restart()
 	}

@@ -63,6 +63,7 @@ type processRecord struct {
 
 func (n *node) forgetDurableState() {
 	n.reportedHeights, n.reportedCommit, n.knownEvidence = chain.FinalHeights{}, chain.Commit{}, nil
+	n.memory = nil
 }
 
 // recordViolation records a violation, if the node is honest.
