@@ -155,6 +155,11 @@ func (m *Mesh) handleInbound(link *connection, pendingElement *list.Element) err
 			return m.authenticateReservedObserver(link, slot)
 		}
 		leasedSlot, err := m.admitObserver(link.socket.getSource())
+		if errors.Is(err, refusalObserverLimit) {
+			if former := m.findFormerValidator(table, &received); former != nil {
+				return m.authenticateFormerValidator(link, former)
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -23,6 +23,8 @@ type peerTable struct {
 	network *chain.Network
 	// peers holds the validators or upstreams, the observer slots, the reserved slots and, unless this node is an observer, one standby slot per validator.
 	peers []*peer
+	// formerValidators are no peers. They only identify the keys that have left the set at the start of the epoch.
+	formerValidators []*peer
 }
 
 func (t *peerTable) getValidators() []*peer { return t.peers[:t.network.Validators.Len()] }
@@ -50,7 +52,7 @@ func (m *Mesh) findPeer(id transport.PeerID) *peer { return m.table.Load().findP
 
 // buildTable returns the table of network. It shares the slots of previous, and the validators that keep their keys.
 func (m *Mesh) buildTable(network *chain.Network, previous *peerTable, findAddress func(chain.ValidatorIndex) Address) *peerTable {
-	validators, table := network.Validators, &peerTable{network: network}
+	validators, table := network.Validators, &peerTable{network: network, formerValidators: m.listFormerValidators(network)}
 	for index := range chain.ValidatorIndex(validators.Len()) {
 		kept := previous.findPeer(transport.PeerID(index))
 		if m.hasUpstreams() && kept == nil {

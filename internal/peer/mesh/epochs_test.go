@@ -110,3 +110,27 @@ func TestUnauthenticatedMessageOfAnotherKindIsRefused(t *testing.T) {
 		t.Errorf("%d messages were delivered, expected none", count)
 	}
 }
+
+func TestRemovedValidatorNeedsNoObserverSlotAtAValidatorOutOfService(t *testing.T) {
+	t.Parallel()
+	for _, hasTransition := range []bool{false, true} {
+		f := newFixture(t, 2)
+		network := f.buildEpoch(nil, 0, 1)
+		next, config, removedConfig := f.buildEpoch(network, 0, -1), f.buildConfig(0), f.buildObserverConfig()
+		if config.MaxObservers, removedConfig.Key = 0, f.keys[1]; hasTransition {
+			network = next
+		}
+		remaining, removed := f.startInEpoch(config, network), f.startInEpoch(removedConfig, next)
+		isRefused := func(dialer *Mesh) func() bool {
+			return func() bool { return errors.Is(findPeerStats(dialer, 0).DialError, refusalObserverLimit) }
+		}
+		testutil.WaitUntil(t, testTimeout, "a validator in service refuses the removed one", isRefused(removed))
+		remaining.SetUrgent(true)
+		slotID := transport.FirstObserverID + 1
+		testutil.WaitUntil(t, testTimeout, "the removed validator is connected", func() bool { return removed.IsConnected(0) && remaining.IsConnected(slotID) })
+		if _, isStandby := remaining.FindStandbyValidator(slotID); isStandby {
+			t.Error("the removed validator counts as a standby")
+		}
+		testutil.WaitUntil(t, testTimeout, "another observer is refused", isRefused(f.startInEpoch(f.buildObserverConfig(), next)))
+	}
+}

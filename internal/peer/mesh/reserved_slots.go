@@ -4,6 +4,8 @@ import (
 	"crypto/hmac"
 	"fmt"
 	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
 )
 
 // A reserved slot belongs to the observer with one key. Like a validator, that observer has its own handshake rate and read
@@ -16,29 +18,39 @@ func (m *Mesh) getReservedSlots(table *peerTable) []*peer {
 
 // findReservedSlot returns the slot whose tag received has, or nil.
 func (m *Mesh) findReservedSlot(table *peerTable, received *preamble) *peer {
-	for _, slot := range m.getReservedSlots(table) {
-		if key, err := slot.getPreambleKey(); err == nil {
+	return findTaggedPeer(m.getReservedSlots(table), received)
+}
+
+// findTaggedPeer returns the one of candidates whose tag received has, or nil.
+func findTaggedPeer(candidates []*peer, received *preamble) *peer {
+	for _, candidate := range candidates {
+		if key, err := candidate.getPreambleKey(); err == nil {
 			if expected := received.computeTag(key); hmac.Equal(expected[:], received.tag[:]) {
-				return slot
+				return candidate
 			}
 		}
 	}
 	return nil
 }
 
-// authenticateReservedObserver runs the handshake and installs the connection in slot.
-func (m *Mesh) authenticateReservedObserver(link *connection, slot *peer) error {
+// authenticateObserverKey runs the handshake with an observer that must have expectedKey.
+func (m *Mesh) authenticateObserverKey(link *connection, expectedKey chain.PublicKey) (hello, error) {
 	if err := link.socket.SetDeadline(time.Now().Add(m.timing.handshakeTimeout)); err != nil {
-		return err
+		return hello{}, err
 	}
 	key, err := m.runTLSHandshake(link)
 	if err != nil {
-		return err
+		return hello{}, err
 	}
-	if key != slot.key {
-		return fmt.Errorf("peer has key %s, expected %s", key, slot.key)
+	if key != expectedKey {
+		return hello{}, fmt.Errorf("peer has key %s, expected %s", key, expectedKey)
 	}
-	received, err := m.exchangeHellos(link, nil)
+	return m.exchangeHellos(link, nil)
+}
+
+// authenticateReservedObserver runs the handshake and installs the connection in slot.
+func (m *Mesh) authenticateReservedObserver(link *connection, slot *peer) error {
+	received, err := m.authenticateObserverKey(link, slot.key)
 	if err != nil {
 		return err
 	}

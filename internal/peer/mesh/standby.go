@@ -111,7 +111,8 @@ func (m *Mesh) selectSlot(validator *peer, link *connection) *peer {
 	// The other process may be a predecessor whose host has restarted. It then responds with a reset.
 	m.outbox.enqueueControl(validator.connection.Load(), framePing)
 	slot := m.getStandbySlots()[validator.id]
-	if !slot.acceptsProcess(link.remoteIdentity) {
+	// A former validator only borrows the slot.
+	if current := slot.connection.Load(); current != nil && current.standbyOf != nil && !slot.acceptsProcess(link.remoteIdentity) {
 		m.outbox.enqueueControl(slot.connection.Load(), framePing)
 		if slot = m.findObserverSlot(validator.key, link.remoteSession, link.socket.getSource()); slot == nil {
 			return nil
