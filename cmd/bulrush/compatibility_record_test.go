@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,10 +30,10 @@ var (
 	recordingDirectory = flag.String("record-directory", "", "output directory of TestRecordHomes")
 )
 
-const recordedEraRounds = 32
+const recordedEraRounds, recordedWindowSeconds = 32, 10
 
 // TestRecordHomes writes the input of TestHomesOfEarlierReleasesResume. Every file and every
-// expected value comes from the recorded executable, and none from the current build.
+// expected value comes from the recorded executable, which has rules version 2 or later, and none from the current build.
 func TestRecordHomes(t *testing.T) {
 	if *recordedExecutable == "" {
 		t.Skip("needs -record-executable and -record-directory")
@@ -46,8 +47,11 @@ func TestRecordHomes(t *testing.T) {
 			r.executable = *recordedExecutable
 			r.launchNodes()
 			r.banValidator()
+			r.raiseFee()
 			r.leavePendingPayment(payerCount, false)
 			r.leavePendingPayment(payerCount+1, true)
+			r.leavePendingPayroll(payerCount + 2)
+			r.writeProofFiles()
 			if name == "pruned" {
 				r.writeIndexesAndPrune()
 			}
@@ -68,7 +72,7 @@ type recorder struct {
 
 func (r *recorder) launchNodes() {
 	accountList, registrations := "address,balance\n", ""
-	for index := range payerCount + 2 {
+	for index := range payerCount + 3 {
 		r.Payers = append(r.Payers, r.runCommand("keygen --out payer-%d.key", index))
 		accountList += fmt.Sprintf("%s,%d\n", r.Payers[index], initialBalance)
 	}
@@ -82,8 +86,8 @@ func (r *recorder) launchNodes() {
 			nodeHome, recordedChain, index, r.getAddress(index, 0)))
 		registrations += " " + nodeHome + ".json"
 	}
-	r.runCommand("genesis build --chain %s --accounts accounts.csv --out %s --era-rounds %d --snapshot-interval 12 %s",
-		recordedChain, recordedChain, recordedEraRounds, registrations)
+	r.runCommand("genesis build --chain %s --accounts accounts.csv --out %s --era-rounds %d --snapshot-interval 12 --expiry-window-seconds %d --governance-key %s %s",
+		recordedChain, recordedChain, recordedEraRounds, recordedWindowSeconds, r.runCommand("keygen --out governance.key"), registrations)
 	for index := range observerIndex + 1 {
 		r.initializeHome(recordedChain, index, fmt.Sprint("--archive=", index == observerIndex))
 		// Long rounds let killAtRound observe each of them.
@@ -126,9 +130,16 @@ func (r *recorder) banValidator() {
 	r.waitForReason(bannedIndex, "halted", "banned: ")
 }
 
-// leavePendingPayment runs a transfer command of payer through a proxy that fails from its first
-// submission on, so that the command stores the payment as unresolved.
-func (r *recorder) leavePendingPayment(payer int, isExecuted bool) {
+// raiseFee starts a second epoch.
+func (r *recorder) raiseFee() {
+	r.runCommand("governance propose --node %s --out change.json --set-parameter transfer_fee=2", r.getURL(0))
+	r.runCommand("governance sign change.json --key governance.key")
+	r.waitForSuccess("governance submit change.json --node %s", r.getURL(0))
+}
+
+// runWithFailingProxy requires a command to fail through a proxy that fails from its first submission on.
+// If isExecuted is set, that submission reaches the node.
+func (r *recorder) runWithFailingProxy(isExecuted bool, format string, arguments ...any) {
 	target, err := url.Parse(r.getURL(0))
 	testutil.RequireNoError(r.t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -148,20 +159,39 @@ func (r *recorder) leavePendingPayment(payer int, isExecuted bool) {
 	server.Config.Protocols = protocols
 	server.Start()
 	defer server.Close()
-	pending := pendingPayment{KeyFile: fmt.Sprintf("payer-%d.key", payer), Amount: 4321, IsExecuted: isExecuted}
-	r.requireTransfer(r.getURL(0), pending.KeyFile, r.Payee, 100)
-	if _, err := r.tryCommand("transfer --node %s --key %s --to %s --amount %d --timeout 3s", server.URL, pending.KeyFile, r.Payee, pending.Amount); err == nil {
-		r.t.Fatal("the transfer through the failing proxy succeeded")
+	command := fmt.Sprintf(format, arguments...)
+	if _, err := r.tryCommand("%s --node %s --genesis %s/genesis.json --timeout 3s", command, server.URL, recordedChain); err == nil || !hasFailed.Load() {
+		r.t.Fatalf("%q ended with error %v, expected a failed submission", command, err)
 	}
-	if nonces := r.readFile(pending.KeyFile + ".nonces"); !strings.Contains(nonces, fmt.Sprint(pending.Amount)) {
-		r.t.Fatalf("the nonce file lacks the pending payment: %s", nonces)
-	}
-	expectedBalance := uint64(initialBalance - 100)
-	if isExecuted {
-		expectedBalance -= pending.Amount
-	}
-	r.waitForBalance(r.getURL(0), r.Payers[payer], expectedBalance)
+}
+
+// leavePendingPayment leaves a payment file of payer without a result.
+func (r *recorder) leavePendingPayment(payer int, isExecuted bool) {
+	pending := pendingPayment{KeyFile: fmt.Sprintf("payer-%d.key", payer), PaymentFile: fmt.Sprintf("pending-%d.json", payer), Amount: 4321, IsExecuted: isExecuted}
+	r.runWithFailingProxy(isExecuted, "transfer --key %s --to %s --amount %d --payment-file %s", pending.KeyFile, r.Payee, pending.Amount, pending.PaymentFile)
+	// Until the expiry, resolve would send the transfer.
+	time.Sleep(recordedWindowSeconds * time.Second)
+	waitUntil(r.t, func() error {
+		if output, _ := r.tryCommand("resolve %s --node %s --json", pending.PaymentFile, r.getURL(observerIndex)); !strings.Contains(output, pending.getExpectedStatus()) {
+			return fmt.Errorf("resolve printed %q for %+v", output, pending)
+		}
+		return nil
+	})
 	r.PendingPayments = append(r.PendingPayments, pending)
+}
+
+// leavePendingPayroll leaves a journal of payer whose transfers were signed, and never reached a node.
+func (r *recorder) leavePendingPayroll(payer int) {
+	r.writeFile("payroll.csv", "address,amount,reference\n"+strings.Repeat(r.Payee+",11,March\n", recordedPayrollRowCount))
+	r.PayrollCommand = fmt.Sprintf("pay --key payer-%d.key --csv payroll.csv --out results.csv", payer)
+	r.runWithFailingProxy(false, "%s", r.PayrollCommand)
+}
+
+func (r *recorder) writeProofFiles() {
+	flags := fmt.Sprintf("--node %s --genesis %s/genesis.json", r.getURL(observerIndex), recordedChain)
+	r.waitForSuccess("account %s --out balance.json %s", r.Payee, flags)
+	r.waitForSuccess("statement %s --out statement.json %s", r.Payee, flags)
+	r.ProofFiles = []string{"balance.json", "statement.json"}
 }
 
 // startTransfers pays from every payer until the returned function is called. Every fifth transfer is an overdraft.
@@ -271,7 +301,9 @@ func (r *recorder) killAtRound(round uint64) {
 func (r *recorder) writeRecording(path string) {
 	logPaths, err := filepath.Glob(r.getPath("*.log"))
 	testutil.RequireNoError(r.t, err)
-	for _, unneededPath := range append(logPaths, r.getPath(".config"), r.getPath(".cache")) {
+	paymentPaths, err := filepath.Glob(r.getPath("payment-*.json"))
+	testutil.RequireNoError(r.t, err)
+	for _, unneededPath := range append(slices.Concat(logPaths, paymentPaths), r.getPath(".config"), r.getPath(".cache")) {
 		testutil.RequireNoError(r.t, os.RemoveAll(unneededPath))
 	}
 	file, err := os.Create(path)

@@ -2,11 +2,11 @@ package main
 
 import (
 	"archive/zip"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,10 +29,11 @@ import (
 const (
 	recordedChain = "recorded"
 	// restoredIndex has restored a snapshot, so it cannot rebuild its ledger from its blocks.
-	restoredIndex = 3
-	bannedIndex   = 4
-	observerIndex = 5
-	payerCount    = 4
+	restoredIndex           = 3
+	bannedIndex             = 4
+	observerIndex           = 5
+	payerCount              = 4
+	recordedPayrollRowCount = 3
 )
 
 // resumedIndexes are the nodes that must resume.
@@ -53,13 +54,20 @@ type recording struct {
 	Blocks, History, Evidence, Proof string
 	// PendingPayments exist from 2bb55a1 on.
 	PendingPayments []pendingPayment
+	// PayrollCommand has an unfinished journal, and ProofFiles are further files that verify. Both exist from ec101492 on.
+	PayrollCommand string
+	ProofFiles     []string
 }
 
-// pendingPayment pays the payee, has nonce 1, and is unresolved in the nonce file of KeyFile.
+// pendingPayment pays the payee, and is unresolved in PaymentFile or, if that is empty, in the nonce file of KeyFile.
 type pendingPayment struct {
-	KeyFile    string
-	Amount     uint64
-	IsExecuted bool
+	KeyFile, PaymentFile string
+	Amount               uint64
+	IsExecuted           bool
+}
+
+func (p *pendingPayment) getExpectedStatus() string {
+	return map[bool]string{false: "expired", true: "final"}[p.IsExecuted]
 }
 
 // listedTransfer is a transfer in the output of blocks, history and verify.
@@ -69,9 +77,9 @@ type listedTransfer struct {
 }
 
 type listedBlock struct {
-	Height    uint64
-	Hash      string
-	Transfers []listedTransfer
+	Height, Fee uint64
+	Hash        string
+	Transfers   []listedTransfer
 }
 
 type listedEvidence struct {
@@ -114,6 +122,18 @@ func (w *workspace) waitForSuccess(format string, arguments ...any) (output stri
 	return output
 }
 
+// waitForResolution repeats a command until it succeeds or proves an expiry, for which it fails.
+func (w *workspace) waitForResolution(format string, arguments ...any) (output string) {
+	w.t.Helper()
+	waitUntil(w.t, func() (err error) {
+		if output, err = w.tryCommand(format, arguments...); strings.Contains(output, `"status":"expired"`) {
+			return nil
+		}
+		return err
+	})
+	return output
+}
+
 // extractRecording unpacks a recorded network and moves it to the ports of the workspace.
 func (w *workspace) extractRecording(path string) (recorded recording) {
 	archive, err := zip.OpenReader(path)
@@ -137,13 +157,14 @@ func (w *workspace) extractRecording(path string) (recorded recording) {
 	}
 	text := w.readFile("recording.json")
 	testutil.RequireNoError(w.t, json.Unmarshal([]byte(text), &recorded))
-	// The recorded releases printed addresses in hex.
+	// The releases up to 2bb55a1 printed addresses in hex.
 	network, err := genesis.Load(w.getPath(recordedChain + "/" + genesis.FileName))
 	testutil.RequireNoError(w.t, err)
 	for _, hexAddress := range append(recorded.Payers, recorded.Payee) {
 		var address chain.PublicKey
-		testutil.RequireNoError(w.t, address.UnmarshalText([]byte(hexAddress)))
-		text = strings.ReplaceAll(text, hexAddress, types.FormatAddress(network.ChainID, address))
+		if address.UnmarshalText([]byte(hexAddress)) == nil {
+			text = strings.ReplaceAll(text, hexAddress, types.FormatAddress(network.ChainID, address))
+		}
 	}
 	testutil.RequireNoError(w.t, json.Unmarshal([]byte(text), &recorded))
 	return recorded
@@ -171,7 +192,7 @@ func TestHomesOfEarlierReleasesResume(t *testing.T) {
 	}
 }
 
-// Only the logs of 2bb55a1 record the identity of their files, so only its homes can be recognized as copies.
+// The logs before 2bb55a1 lack the identity of their files, so their homes cannot be recognized as copies.
 func TestMovedHomesOfAnEarlierReleaseResumeOnlyAfterTheOverride(t *testing.T) {
 	testutil.RequireLongTests(t)
 	w := newWorkspace(t)
@@ -197,18 +218,19 @@ func TestMovedHomesOfAnEarlierReleaseResumeOnlyAfterTheOverride(t *testing.T) {
 }
 
 // bindLogToExtractedFiles makes an extracted home the original: it repeats the last record that
-// ends with the identity of the log's files, with their new identity. Only 2bb55a1 wrote such records.
+// ends with the identity of the log's files, with their new identity. Releases before 2bb55a1 wrote none.
 func (w *workspace) bindLogToExtractedFiles(index int) {
-	const ownStartKind, observerIdentityKind, identitySize = 8, 15, 3 * 8
+	const homeKind, ownStartKind, observerIdentityKind, identitySize = 6, 8, 15, 3 * 8
 	directory := w.getPath(filepath.Join(getHome(recordedChain, index), home.SigningDirectory))
-	identity, err := storage.OSFS{}.GetIdentity(filepath.Join(directory, "identity"))
-	if errors.Is(err, fs.ErrNotExist) {
+	identityPaths, _ := filepath.Glob(filepath.Join(directory, "identity*"))
+	if len(identityPaths) == 0 {
 		return
 	}
+	identity, err := storage.OSFS{}.GetIdentity(identityPaths[0])
 	testutil.RequireNoError(w.t, err)
 	var bound []byte
 	log, err := wal.OpenLog(storage.OSFS{}, directory, func(record []byte) error {
-		if record[0] == ownStartKind || record[0] == observerIdentityKind {
+		if record[0] == homeKind || record[0] == ownStartKind || record[0] == observerIdentityKind {
 			bound = slices.Clone(record[:len(record)-identitySize])
 		}
 		return nil
@@ -241,6 +263,10 @@ func (w *workspace) requireResumption(recorded *recording) {
 	}
 	w.requireRecordedArchive(recorded)
 	w.requireResolvedPayments(recorded)
+	w.requireFinishedPayroll(recorded)
+	for _, name := range recorded.ProofFiles {
+		w.runCommand("verify %s --genesis %s/genesis.json", name, recordedChain)
+	}
 	w.startNode(getHome(recordedChain, bannedIndex))
 	w.waitForReason(bannedIndex, "halted", "banned: ")
 }
@@ -311,7 +337,7 @@ func (w *workspace) requireRecordedChain(recorded *recording, index int, lastHei
 	}
 	for _, block := range blocks {
 		for _, transfer := range block.Transfers {
-			if transfer.Outcome == "applied" {
+			if balances[transfer.Sender] -= block.Fee; transfer.Outcome == "applied" {
 				balances[transfer.Sender] -= transfer.Amount
 				balances[transfer.Recipient] += transfer.Amount
 			}
@@ -344,11 +370,22 @@ func (w *workspace) requireRecordedArchive(recorded *recording) {
 // requireResolvedPayments requires a proved result for each payment that a nonce file holds without one.
 func (w *workspace) requireResolvedPayments(recorded *recording) {
 	for _, pending := range recorded.PendingPayments {
-		output := w.waitForSuccess("resolve %s.nonces --node %s --genesis %s/genesis.json --json", pending.KeyFile, w.getURL(observerIndex), recordedChain)
-		expected := map[bool]string{false: "expired", true: "final"}[pending.IsExecuted]
+		output := w.waitForResolution("resolve %s --node %s --genesis %s/genesis.json --json", cmp.Or(pending.PaymentFile, pending.KeyFile+".nonces"), w.getURL(observerIndex), recordedChain)
+		expected := pending.getExpectedStatus()
 		if results := decodeLines[commandOutput](w.t, output); len(results) != 1 || results[0].Status != expected {
 			w.t.Errorf("resolve printed %s for %+v, expected one payment that is %s", output, pending, expected)
 		}
+	}
+}
+
+func (w *workspace) requireFinishedPayroll(recorded *recording) {
+	if recorded.PayrollCommand == "" {
+		return
+	}
+	output := w.waitForSuccess("%s --node %s --genesis %s/genesis.json --json", recorded.PayrollCommand, w.getURL(observerIndex), recordedChain)
+	history := w.waitForSuccess("history %s --node %s --json", recorded.Payee, w.getURL(observerIndex))
+	if paidCount := strings.Count(history, `"March"`); paidCount != recordedPayrollRowCount {
+		w.t.Errorf("pay printed %s, and the payee has %d of its rows, expected %d", output, paidCount, recordedPayrollRowCount)
 	}
 }
 
