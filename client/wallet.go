@@ -48,11 +48,11 @@ func (p *Payment) Validate(parameters Parameters) error {
 // computeExpiry returns the ExpiresAt of the payment. Unless the payment is scheduled, the certified time is within its window.
 func (p *Payment) computeExpiry(reading clockReading, window time.Duration) uint64 {
 	roundUp := func(instant time.Time) uint64 { return uint64(instant.Add(time.Second - 1).Unix()) }
-	present := reading.estimatePresent()
-	if p.ScheduledAt.After(present) {
+	// The estimate follows the local clock, which may be ahead of the chain.
+	if p.ScheduledAt.After(reading.certified.ToTime()) {
 		return roundUp(p.ScheduledAt.Add(window))
 	}
-	return min(roundUp(present.Add(cmp.Or(p.ExpiresIn, window/2))), reading.certified.Add(window).ToSeconds())
+	return min(roundUp(reading.estimatePresent().Add(cmp.Or(p.ExpiresIn, window/2))), reading.certified.Add(window).ToSeconds())
 }
 
 // Wallet signs the payments of one key. It is safe for concurrent use, and has no state: any number of wallets

@@ -157,14 +157,13 @@ func (w *workspace) extractRecording(path string) (recorded recording) {
 	}
 	text := w.readFile("recording.json")
 	testutil.RequireNoError(w.t, json.Unmarshal([]byte(text), &recorded))
-	// The releases up to 2bb55a1 printed addresses in hex.
+	// keygen prints an address without the chain's prefix, and up to 2bb55a1 in hex.
 	network, err := genesis.Load(w.getPath(recordedChain + "/" + genesis.FileName))
 	testutil.RequireNoError(w.t, err)
-	for _, hexAddress := range append(recorded.Payers, recorded.Payee) {
-		var address chain.PublicKey
-		if address.UnmarshalText([]byte(hexAddress)) == nil {
-			text = strings.ReplaceAll(text, hexAddress, types.FormatAddress(network.ChainID, address))
-		}
+	for _, printed := range append(recorded.Payers, recorded.Payee) {
+		address, _, err := types.ParseAddressOrHex(network.ChainID, printed)
+		testutil.RequireNoError(w.t, err)
+		text = strings.ReplaceAll(text, printed, types.FormatAddress(network.ChainID, address))
 	}
 	testutil.RequireNoError(w.t, json.Unmarshal([]byte(text), &recorded))
 	return recorded

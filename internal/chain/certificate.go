@@ -26,6 +26,27 @@ func (c *Certificate) GetThreshold(validators *ValidatorSet) Percent {
 	return validators.GetQuorumThreshold(weight)
 }
 
+// GetEra returns the era number that most of the signers' weight in validators names. Verify ties the headers only to
+// one era id, so a hostile signer can name any number, but hostile signers are under half of a quorum.
+func (c *Certificate) GetEra(validators *ValidatorSet) (era Era) {
+	// This is the Boyer-Moore majority vote, with weights.
+	var lead Weight
+	for _, header := range c.Headers {
+		if int(header.Creator) >= validators.Len() {
+			continue
+		}
+		switch weight := validators.Weights[header.Creator]; {
+		case header.Body.Era == era:
+			lead += weight
+		case weight > lead:
+			era, lead = header.Body.Era, weight-lead
+		default:
+			lead -= weight
+		}
+	}
+	return era
+}
+
 // Clone returns a copy whose headers do not keep the units that contain them, and so a whole DAG, in memory.
 func (c *Certificate) Clone() *Certificate {
 	return &Certificate{Commit: c.Commit, Headers: cloneHeaders(c.Headers)}

@@ -39,7 +39,7 @@ func (n *Network) findCertificateSigners(certificate *Certificate) (*Network, er
 	if len(certificate.Headers) == 0 {
 		return nil, fmt.Errorf("%w: the certificate for height %d has no signers", ErrInvalid, certificate.Commit.Height)
 	}
-	return n.FindSigners(&certificate.Commit, certificate.Headers[0].Body.Era)
+	return n.FindSigners(&certificate.Commit, certificate.GetEra(n.FindByHeight(certificate.Commit.Height).Validators))
 }
 
 // VerifyCertificate checks a certificate of any epoch up to n.

@@ -102,10 +102,11 @@ func (p *payment) sendPayment(ctx context.Context, recipientText string) (client
 		return result, err
 	}
 	// Every retry needs the file's threshold, which an earlier or a concurrent run may have chosen.
-	if stored, err = store.Load(p.command.Context()); err != nil {
-		return client.Result{Status: client.StatusUnknown, ID: result.ID, Transfer: result.Transfer, Err: err}, nil
+	if stored, err = store.Load(p.command.Context()); err == nil {
+		p.threshold = max(p.threshold, uint64(stored.Threshold))
+	} else {
+		result = client.Result{Status: client.StatusUnknown, ID: result.ID, Transfer: result.Transfer, Err: err}
 	}
-	p.threshold = max(p.threshold, uint64(stored.Threshold))
 	return result, nil
 }
 

@@ -39,7 +39,7 @@ func (r *Replica) findReadPosition() (position freshness.Position, mayState bool
 		if vote.Parent == nil || !vote.Header.IsLastOfEra() {
 			return false
 		}
-		isOrphan := certificate != nil && certificate.Headers[0].Body.Era == r.era &&
+		isOrphan := certificate != nil && certificate.Headers[0].Body.EraID == r.core.GetDAG().Start.ID &&
 			certificate.Commit.Height >= vote.Height && certificate.Commit.BlockID != vote.ID
 		return !isOrphan
 	}

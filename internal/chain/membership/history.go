@@ -172,7 +172,7 @@ func (h *History) OfferCertificate(certificate *chain.Certificate) (added *Entry
 		return nil, nil
 	}
 	entry := entries[epoch]
-	if certificate.Headers[0].Body.Era != entry.Network.FirstEra || measureOverlap(entries[epoch-1].Network, entry.Network, certificate) <= entry.Threshold {
+	if certificate.GetEra(entry.Network.Validators) != entry.Network.FirstEra || measureOverlap(entries[epoch-1].Network, entry.Network, certificate) <= entry.Threshold {
 		return nil, nil
 	}
 	return h.AddTransition(epoch, &Transition{entry.Transition.Step, entry.Transition.Certificate, certificate.Append(nil)})
@@ -208,7 +208,8 @@ func (h *History) VerifyCertificate(certificate *chain.Certificate) (chain.Perce
 	if len(certificate.Headers) == 0 {
 		return 0, fmt.Errorf("%w: the certificate for height %d has no signers", chain.ErrInvalid, certificate.Commit.Height)
 	}
-	return h.verifySigners(&certificate.Commit, certificate.Headers[0].Body.Era, certificate.Verify)
+	era := certificate.GetEra(h.GetLatest().Network.FindByHeight(certificate.Commit.Height).Validators)
+	return h.verifySigners(&certificate.Commit, era, certificate.Verify)
 }
 
 // VerifySummit is VerifyCertificate for a summit proof.

@@ -62,7 +62,7 @@ func (t *Transition) verifySignatures(previous, next *chain.Network, verifier ch
 	if err != nil {
 		return 0, err
 	}
-	commit, lastEra := &last.Commit, last.Headers[0].Body.Era
+	commit, lastEra := &last.Commit, last.GetEra(previous.Validators)
 	if previous.IsHalted || commit.Epoch != previous.Epoch || commit.NextEpochHash != next.EpochHash {
 		return 0, fmt.Errorf("%w: the commit at height %d does not lead from epoch %d to the hash %s", chain.ErrInvalid, commit.Height, previous.Epoch, next.EpochHash)
 	}
@@ -77,7 +77,7 @@ func (t *Transition) verifySignatures(previous, next *chain.Network, verifier ch
 		return 0, err
 	}
 	// Signatures of a later era would not conflict with those of a branch that keeps the previous set.
-	if body := first.Headers[0].Body; body.Era != next.FirstEra || body.EraID != next.ComputeEraID(next.FirstEra, commit.BlockID, commit.ComputeHash()) {
+	if first.GetEra(next.Validators) != next.FirstEra || first.Headers[0].Body.EraID != next.ComputeEraID(next.FirstEra, commit.BlockID, commit.ComputeHash()) {
 		return 0, fmt.Errorf("%w: the second certificate is not from the first era of epoch %d", chain.ErrInvalid, next.Epoch)
 	}
 	return max(threshold, measureOverlap(previous, next, first)), nil

@@ -307,6 +307,10 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 	if key.query == querySubscribe {
 		return nil
 	}
+	// One attempt counts as one failure, however often its peer repeats the response.
+	if c.findSentPoll(key, peer) >= 0 {
+		c.takeSentPoll(key, peer)
+	}
 	c.refusalCount++
 	if peer == c.holder && c.progressAt != now {
 		c.holder = noPeer

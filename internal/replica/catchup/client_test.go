@@ -3,6 +3,7 @@ package catchup
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -362,5 +363,28 @@ func TestOneSlowPeerWithTheDataIsEnough(t *testing.T) {
 				t.Logf("mean time %v", total/8)
 			})
 		}
+	}
+}
+
+func TestRepeatedRefusalCountsAsOneFailure(t *testing.T) {
+	const copyCount = 2 * maxArchiveBlockFailures
+	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 125, 1)}, 125)
+	refusalCount := 0
+	for seed := range uint64(12) {
+		f := newFixture(t, openNode(t, blockstoretest.Node{Chain: source.Chain, Archive: true}, 0), source, seed)
+		f.behaviors[1] = func(requested request, sent *response) time.Duration {
+			if requested.query == queryCommits {
+				*sent = response{request: requested, certificate: source.Store.GetLatestCertificate()}
+				f.deliveries = append(f.deliveries, slices.Repeat([]delivery{{f.now + roundTrip, 1, sent.encodeMessage()}}, copyCount)...)
+				refusalCount++
+			}
+			return 0
+		}
+		if f.requireCaughtUp(5 * time.Second); f.requestCounts[queryManifest] != 0 {
+			t.Fatalf("seed %d: the archive requested a snapshot, although honest peers hold every block", seed)
+		}
+	}
+	if refusalCount == 0 {
+		t.Fatal("the hostile peer was never polled")
 	}
 }

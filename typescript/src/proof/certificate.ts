@@ -40,9 +40,15 @@ export interface Header {
 /** A commit with signatures that have not been checked yet. */
 export interface SignedCommit {
   readonly commit: Commit;
-  readonly era: number;
+  /** Returns the era number that most of the signers' weight names, since a hostile signer can name any. */
+  getEra(validators: readonly Validator[]): number;
   /** Returns the threshold in percent that the signatures reach. */
   verifySigners(validators: readonly Validator[]): Promise<number>;
+}
+
+/** The result is rounded above 2^53, where only a hostile signer's header lies. */
+function readEra(reader: Reader): number {
+  return reader.readUnsigned(4) * 2 ** 32 + reader.readUnsigned(4);
 }
 
 export function readCommit(reader: Reader): Commit {
@@ -63,7 +69,7 @@ export function readCommit(reader: Reader): Commit {
 function readBody(chainId: Uint8Array, reader: Reader) {
   const startOffset = reader.offset;
   const fields = {
-    era: reader.readUnsigned(8), eraId: reader.readHash(), round: reader.readUnsigned(4), phase: reader.readUnsigned(1), hasBlock: reader.readBool(),
+    era: readEra(reader), eraId: reader.readHash(), round: reader.readUnsigned(4), phase: reader.readUnsigned(1), hasBlock: reader.readBool(),
     panoramaHash: reader.readHash(), vote: reader.readHash(), finalized: reader.readHash(), commitHash: reader.readHash(),
   };
   requireCondition(fields.phase <= Phase.witness, `phase is ${fields.phase}, expected 0 to 2`);
@@ -115,9 +121,9 @@ export function computeEraId(chainId: Uint8Array, era: number, lastBlockId: Uint
 export function readCertificate(chainId: Uint8Array, reader: Reader): SignedCommit & { eraId: Uint8Array; creators: number[] } {
   const [commit, headers] = [readCommit(reader), readHeaders(chainId, reader)];
   requireCondition(headers[0], "the certificate has no signers");
-  const { era, eraId } = headers[0].body;
+  const { eraId } = headers[0].body;
   for (const body of new Set(headers.map((header) => header.body))) {
-    requireCondition(equalBytes(body.eraId, eraId) && body.era === era, "the headers belong to different eras");
+    requireCondition(equalBytes(body.eraId, eraId), "the headers belong to different eras");
     requireCondition(equalBytes(body.finalized, commit.blockId) && equalBytes(body.commitHash, commit.hash), "a validator has signed another commit");
   }
   const creators = headers.map((header) => header.creator);
@@ -127,5 +133,10 @@ export function readCertificate(chainId: Uint8Array, reader: Reader): SignedComm
     await verifyHeaders(validators, headers);
     return threshold;
   };
-  return { commit, era, eraId, creators, verifySigners };
+  const getEra = (validators: readonly Validator[]) => {
+    const weightsByEra = new Map<number, number>();
+    for (const { creator, body } of headers) weightsByEra.set(body.era, (weightsByEra.get(body.era) ?? 0) + Number(validators[creator]?.weight ?? 0));
+    return [...weightsByEra].reduce((heaviest, next) => (next[1] > heaviest[1] ? next : heaviest))[0];
+  };
+  return { commit, getEra, eraId, creators, verifySigners };
 }

@@ -64,13 +64,14 @@ async function deriveEpoch({ chainId }: Network, previous: Epoch, previousIndex:
   const namesStep = !previous.isHalted && commit.epochIndex === previousIndex && commit.nextEpochHash && equalBytes(commit.nextEpochHash, hash);
   requireCondition(namesStep, `the commit at height ${commit.height} does not lead to epoch ${previousIndex + 1}`);
   const next = decodeBytes("step", step, (reader) => readStep(reader, previous));
-  const isLast = last.era >= previous.firstEra && last.era + 1 === next.firstEra && commit.height >= previous.firstHeight
+  const lastEra = last.getEra(previous.validators);
+  const isLast = lastEra >= previous.firstEra && lastEra + 1 === next.firstEra && commit.height >= previous.firstHeight
     && commit.height + 1 === next.firstHeight && commit.timeMs === next.startTimeMs;
   requireCondition(isLast, `the certificate for height ${commit.height} is not that of the last block of epoch ${previousIndex}`);
   if (firstBytes.length > 0) {
     const first = decodeCertificate(firstBytes);
     await first.verifySigners(next.validators);
-    const isFirstEra = first.era === next.firstEra && equalBytes(first.eraId, computeEraId(chainId, next.firstEra, commit.blockId, commit.hash));
+    const isFirstEra = first.getEra(next.validators) === next.firstEra && equalBytes(first.eraId, computeEraId(chainId, next.firstEra, commit.blockId, commit.hash));
     requireCondition(isFirstEra, "the second certificate is not from the first era");
     const signingKeys = new Set(first.creators.map((creator) => next.validators[creator]!.key.join()));
     const overlap = sumWeight(previous.validators.filter(({ key }) => signingKeys.has(key.join())));
@@ -96,9 +97,11 @@ function getEpoch(network: Network, { epochIndex }: Commit): Epoch {
   return epoch;
 }
 
-/** Returns the epoch whose validators may sign commit in era. */
-function findSigners(network: Network, { commit, era }: SignedCommit): Epoch {
+/** Returns the epoch whose validators may sign the commit in its era. */
+function findSigners(network: Network, signed: SignedCommit): Epoch {
+  const { commit } = signed;
   const [epoch, next] = [getEpoch(network, commit), network.epochs[commit.epochIndex + 1]];
+  const era = signed.getEra(epoch.validators);
   const precedesNext = !next || (era < next.firstEra && commit.height < next.firstHeight && commit.timeMs <= next.startTimeMs);
   const isInEpoch = !epoch.isHalted && era >= epoch.firstEra && commit.height >= epoch.firstHeight && precedesNext;
   // The proof of an epoch's last block can precede the transition that it announces.

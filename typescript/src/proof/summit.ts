@@ -90,5 +90,5 @@ export function readSummitProof(chainId: Uint8Array, reader: Reader, countValida
       Number((100n * (bannedWeight + sumMemberWeight(confirmations))) / totalWeight),
     );
   };
-  return { commit, era, verifySigners };
+  return { commit, getEra: () => era, verifySigners };
 }
