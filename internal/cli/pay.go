@@ -57,6 +57,7 @@ func newPayCommand() *cobra.Command {
 	current.addThresholdFlag()
 	current.addTrustFlags()
 	current.addKeyFlag()
+	current.addBlockAgeFlag()
 	started := &bulkPayment{invocation: current}
 	command.Flags().StringVar(&started.csvPath, "csv", "", "the payments, with the columns address, amount and reference (required)")
 	command.Flags().StringVar(&started.resultsPath, "out", "", "the CSV file for the result of each row; it identifies these payments in a rerun (required)")

@@ -194,6 +194,7 @@ func newLookupCommand() *cobra.Command {
 func newFaucetCommand() *cobra.Command {
 	command, current := newNodeCommand("faucet ADDRESS --node URL", "Request funds from a node that runs a faucet", client.DefaultTimeout, "ADDRESS")
 	current.addTrustFlags()
+	current.addBlockAgeFlag()
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
 			address, err := network.ParseAddress(strings.TrimSpace(arguments[0]))
