@@ -337,12 +337,16 @@ func TestExpiredGenesisTrustsNoSingleOneOfSeveralNodes(t *testing.T) {
 	})
 }
 
-// silentTransitionsBackend gives neither a fresh state nor its transitions within DefaultTimeout.
+// silentTransitionsBackend gives no fresh state, certificate or transition within DefaultTimeout.
 type silentTransitionsBackend struct{ waitingBackend }
 
 func (b silentTransitionsBackend) GetHistory() *membership.History {
 	time.Sleep(2 * DefaultTimeout)
 	return b.Chain.GetHistory()
+}
+
+func (b silentTransitionsBackend) WaitForCommitChain(ctx context.Context, height Height, threshold Percent, _ bool) (*api.CommitChain, error) {
+	return silentCertificateBackend(b.waitingBackend).WaitForCommitChain(ctx, height, threshold, false)
 }
 
 func TestReadNamesTheMissingSecondNode(t *testing.T) {

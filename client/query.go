@@ -258,7 +258,7 @@ func rankError(err error) int {
 		return 4
 	case errors.As(err, new(*PrunedError)), errors.Is(err, ErrNotFound):
 		return 3
-	case errors.Is(err, ErrInvalid):
+	case errors.Is(err, ErrInvalid), errors.Is(err, ErrAnchorExpired):
 		return 2
 	default:
 		return 1
