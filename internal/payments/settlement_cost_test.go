@@ -3,6 +3,7 @@ package payments
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"reflect"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/chunkstore"
+	"github.com/bulrush-network/bulrush/internal/payments/expiry"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -208,6 +210,35 @@ func BenchmarkResendFinalTransfer(b *testing.B) {
 				_, err := node.LookupTransfer(b.Context(), ids[index%(blockCount-minCachedBlocks)], 33, true)
 				node.checkError(err)
 			}
+		})
+	}
+}
+
+// BenchmarkStoreRecords measures what the executing goroutine spends on the two records of a transfer, and their size.
+func BenchmarkStoreRecords(b *testing.B) {
+	const blockSize = 1500
+	block := &orderedBlock{ids: make([]chain.Hash, blockSize), outcomes: make([]transfer.Outcome, blockSize)}
+	var tree transfer.Tree
+	tree.Rebuild(block.ids, block.outcomes)
+	seal := transfer.BuildSeal(chain.Hash{}, transfer.Segment{Keys: make([]transfer.Key, 10*blockSize)})
+	for name, buildRecord := range map[string]func() (*chunkstore.Record, int){
+		"outcomes": func() (*chunkstore.Record, int) { return buildOutcomeRecord(block, &tree), blockSize },
+		"seal": func() (*chunkstore.Record, int) {
+			return expiry.BuildRecord(seal, &block.header.Commit), len(seal.Keys)
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			store := chunkstore.Open(chunkstore.Config{FS: storage.OSFS{}, Directory: b.TempDir(), MaxFileBytes: maxChunkFileBytes, Logger: slog.Default()})
+			defer store.Close()
+			transferCount := 0
+			for b.Loop() {
+				block.header.Commit.Height++
+				record, count := buildRecord()
+				store.AppendRecord(record)
+				transferCount += count
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(transferCount), "ns/transfer")
+			b.ReportMetric(float64(store.GetDiskUsage())/float64(transferCount), "disk-bytes/transfer")
 		})
 	}
 }
