@@ -25,6 +25,8 @@ no seal, so the verifier refuses it.
 
 ## Old proofs
 
+This was the first design. It collapsed in an overload, and [stored seals](stored-seals.md) replaced it.
+
 Storing every seal would add 32 to 40 bytes to the 80 of each stored transfer, and an archive that fetches old blocks without executing them would still lack them. Instead a node finds the sealing commit by a binary search,
 reads the blocks of the window, and checks the rebuilt root. That takes 0.21 to 0.22 s per seal at 22,000 transfers/s with the blocks in memory (`BenchmarkRebuildSeal`, three runs), in steps of one block under the API's CPU budget. It works after a
 restart and on any node that has those blocks. The last 131,072 keys stay in memory, for the clients that were waiting.
