@@ -213,12 +213,15 @@ func (r *Replica) listObserversFrom(epoch chain.Epoch) []transport.PeerID {
 	})
 }
 
-// requestEpochs sends a request to one validator and one observer of those that have stated a later epoch.
-// It also offers the observers to catch-up, for the blocks before the current epoch.
-func (r *Replica) requestEpochs() {
+// updateFallbackPeer offers the observers to catch-up, for the blocks before the current epoch.
+func (r *Replica) updateFallbackPeer() {
 	if r.jobs.running == nil {
 		r.deadline = min(r.deadline, r.catchUp.UpdateFallbackPeer(r.now, func() []transport.PeerID { return r.listObserversFrom(r.config.Network.Epoch) }))
 	}
+}
+
+// requestEpochs sends a request to one validator and one observer of those that have stated a later epoch.
+func (r *Replica) requestEpochs() {
 	exchange := &r.exchange
 	if exchange.requestDelay == 0 || !r.hasReached(exchange.requestAt) {
 		return

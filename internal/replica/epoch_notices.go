@@ -66,7 +66,7 @@ func (r *Replica) sendEpochNotice(peer transport.PeerID, purpose noticePurpose) 
 	r.config.Transport.Send(peer, transport.LaneLive, encodeEpochNotice(r.config.Network.Epoch, purpose))
 }
 
-// stateEpoch precedes all other messages on a new connection. The pending changes of that epoch follow it.
+// stateEpoch precedes all other messages on a new connection.
 func (r *Replica) stateEpoch(peer transport.PeerID) {
 	if int(peer) >= r.validators.Len() {
 		r.exchange.observers[peer] = 0
@@ -74,7 +74,6 @@ func (r *Replica) stateEpoch(peer transport.PeerID) {
 	if r.config.Network.Epoch != 0 {
 		r.sendEpochNotice(peer, noticeOnly)
 	}
-	r.offerChanges(peer)
 }
 
 // announceEpoch tells the peers of the current epoch that the node enters next. The notice waits if both ends remain validators.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -13,7 +14,7 @@ func (r *Replica) openSigning(home signing.Home, start *chain.EraStart) {
 	seed := chain.HashParts(chain.DomainLeaseRequest, r.config.Entropy[:], binary.BigEndian.AppendUint64(nil, r.config.Seed), r.config.PublicKey[:])
 	r.signing = signing.NewMachine(signing.Config{
 		Network: r.config.Network, Self: r.self, Key: r.config.Signer, Seed: seed,
-		MaxRules: chain.LatestRulesVersion, TakesOver: r.config.TakesOver,
+		MaxRules: cmp.Or(r.config.AnnouncedRules, chain.LatestRulesVersion), TakesOver: r.config.TakesOver,
 	}, r.checkMarker(home), start, r.now)
 	// Nothing else may use the key.
 	r.config.Signer = nil

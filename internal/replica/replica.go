@@ -76,6 +76,8 @@ type Config struct {
 	GetWallTime func() chain.Timestamp
 	// TakesOver makes a validator request the signing lease, whoever holds it.
 	TakesOver bool
+	// AnnouncedRules is the rules version in the validator's lease requests, or 0 for the latest. A lower one keeps a simulated chain at it.
+	AnnouncedRules chain.RulesVersion
 	// IsRebuilding keeps a validator from requesting or resuming the lease, as a Rebuilder needs.
 	IsRebuilding bool
 	// IsRetired does the same for a home that was exported for a new genesis.
@@ -239,6 +241,7 @@ func (r *Replica) HandleConnected(now time.Duration, peer transport.PeerID) {
 		return
 	}
 	r.stateEpoch(peer)
+	r.offerChanges(peer)
 	r.catchUp.HandleConnected(peer)
 	if r.err != nil || !r.isValidator || int(peer) >= r.validators.Len() {
 		return
@@ -295,6 +298,7 @@ func (r *Replica) Advance(now time.Duration) (time.Duration, error) {
 		r.deadline = min(r.deadline, r.aggregation.aggregator.SendDue(now, r.sendEncoded))
 		r.sendBanRequests()
 		r.requestEpochs()
+		r.updateFallbackPeer()
 		r.repeatChanges()
 		r.reportChanges()
 	}

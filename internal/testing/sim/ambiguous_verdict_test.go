@@ -17,6 +17,7 @@ import (
 func newAmbiguousScenario(submitTime time.Duration, voidIndexes []int, script func(r *run)) *Scenario {
 	scenario := NewScenario(1, 4)
 	scenario.Parameters.Rules, scenario.Parameters.SnapshotInterval = chain.RulesVersion2, 1<<16
+	scenario.AnnouncedRules = chain.RulesVersion2
 	scenario.script = func(r *run) {
 		r.runAt(submitTime, func() {
 			for _, index := range voidIndexes {

@@ -134,6 +134,23 @@ func TestChainOutlastsTheRemovalOfItsOnlyLeader(t *testing.T) {
 	requireEpoch(t, runChecked(t, scenario), 1)
 }
 
+func TestChainOfVersion2ActivatesVersion3UnlessItsLeasesLackIt(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []chain.RulesVersion{chain.RulesVersion2, chain.RulesVersion3} {
+		scenario := NewScenario(1, 4)
+		scenario.Parameters.Rules, scenario.AnnouncedRules, scenario.MinDuration = chain.RulesVersion2, rules, 6*time.Second
+		scenario.AddChange(Change{Kind: membership.RotateKey, Nodes: []int{1}})
+		scenario.script = func(r *run) {
+			r.runAt(6*time.Second, func() {
+				if current := r.nodes[0].replica.GetCore().GetDAG().Start.Rules; current != rules {
+					t.Errorf("the era has rules version %d, expected %d", current, rules)
+				}
+			})
+		}
+		requireEpoch(t, runChecked(t, scenario), 1)
+	}
+}
+
 // The observer returns after the reinstatement, and executes the block with the evidence.
 func TestEvidenceOfAFutureEraDoesNotAccuseTheNextKeyOfItsIndex(t *testing.T) {
 	t.Parallel()

@@ -192,6 +192,7 @@ func (n *node) openComponents() (err error) {
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
 		UplinkBytesPerSecond: int(n.spec.Bandwidth), Streaming: n.run.scenario.getStreamingConfig(), Connections: endpoint{n}, TakesOver: n.spec.TakesOver,
 		GetWallTime: n.getWallTime, NewWorker: n.newWorker, Profiler: replica.NoProfiler{}, QueueObserverWork: replica.RunWorkInline,
+		AnnouncedRules: n.run.scenario.AnnouncedRules,
 	}, 0)
 	if err != nil {
 		return err

@@ -42,6 +42,8 @@ type Scenario struct {
 	Changes []Change
 	// MinDuration is the earliest heal time. The network heals when the last fault has ended.
 	MinDuration time.Duration
+	// AnnouncedRules is that of replica.Config, for all nodes.
+	AnnouncedRules chain.RulesVersion
 	// EraChanges is the number of era changes that every honest node must make after the heal.
 	EraChanges int
 	// StopsAtHeal ends the run at the heal time and requires no progress. It is
