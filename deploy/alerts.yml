@@ -36,7 +36,8 @@ groups:
         annotations:
           summary: "Reachable weight is {{ $value | humanizePercentage }} of the total above a quorum. Below 0, finality stops."
       - alert: BulrushFinalityStalled
-        expr: bulrush_seconds_since_final > 60 unless on (instance) bulrush_state{state="catching_up"} == 1
+        expr: bulrush_seconds_since_final > 60 unless on (instance) (bulrush_state{state="catching_up"} == 1
+          unless on (instance) changes(bulrush_executed_height[1m]) + changes(bulrush_catch_up_restored_chunks[1m]) == 0)
         labels: {severity: critical}
         annotations:
           summary: "No block has become final for {{ $value | humanizeDuration }}."

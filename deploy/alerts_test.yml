@@ -56,3 +56,23 @@ tests:
           - {labels: '{alertname="BulrushAPIBusy",instance="loaded"}', value: 1}
           - {labels: '{alertname="BulrushAPILimitReached",instance="loaded"}', value: 1}
           - {labels: '{alertname="BulrushLogLinesDropped",instance="loaded"}', value: 1}
+  - name: only a catch-up that advances excuses a stall
+    interval: 15s
+    input_series:
+      - {series: 'bulrush_seconds_since_final{instance="stuck"}', values: 0+15x10}
+      - {series: 'bulrush_state{instance="stuck",state="catching_up"}', values: 1x10}
+      - {series: 'bulrush_executed_height{instance="stuck"}', values: 7x10}
+      - {series: 'bulrush_catch_up_restored_chunks{instance="stuck"}', values: 0x10}
+      - {series: 'bulrush_seconds_since_final{instance="executing"}', values: 0+15x10}
+      - {series: 'bulrush_state{instance="executing",state="catching_up"}', values: 1x10}
+      - {series: 'bulrush_executed_height{instance="executing"}', values: 7+100x10}
+      - {series: 'bulrush_catch_up_restored_chunks{instance="executing"}', values: 0x10}
+      - {series: 'bulrush_seconds_since_final{instance="restoring"}', values: 0+15x10}
+      - {series: 'bulrush_state{instance="restoring",state="catching_up"}', values: 1x10}
+      - {series: 'bulrush_executed_height{instance="restoring"}', values: 7x10}
+      - {series: 'bulrush_catch_up_restored_chunks{instance="restoring"}', values: 0+5x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="BulrushFinalityStalled",instance="stuck"}', value: 1}

@@ -86,7 +86,7 @@ func newCheckConfigCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "check-config FILE", Short: "Check a config.toml and print it with the defaults filled in", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			settings, err := config.Load(arguments[0])
+			settings, err := (&home.Home{Directory: filepath.Dir(arguments[0])}).LoadConfig(arguments[0])
 			if err != nil {
 				return err
 			}

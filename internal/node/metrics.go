@@ -71,6 +71,7 @@ func (n *node) collectConsensus(w *metricWriter) {
 		lag = progress.TargetHeight - progress.Height
 	}
 	writeMetric(w, "catch_up_lag_blocks", "Certified blocks that the node has yet to fetch.", lag)
+	writeMetric(w, "catch_up_restored_chunks", "Chunks of the snapshot that the node is restoring.", current.status.CatchUp.RestoredChunkCount)
 	writeMetric(w, "catch_up_window_bytes", "Limit on the blocks and chunks in transit.", current.status.CatchUp.WindowBytes)
 	writeMetric(w, "catch_up_queued_bytes", "Fetched blocks that wait for execution.", current.status.CatchUp.QueuedBytes)
 	pendingBytes := 0

@@ -135,11 +135,15 @@ func (r *Replica) needsUpgrade() bool {
 
 // resumeCore starts the core once the start-up query and catch-up are complete.
 func (r *Replica) resumeCore() {
-	if r.err != nil || r.isRunning || !r.isStarted() || r.catchUp.IsActive() || !r.allowsRounds() {
+	if r.err != nil || r.isRunning || !r.isStarted() || r.catchUp.IsActive() {
 		return
 	}
+	// A chain without further rounds still serves the blocks that this node lacks.
 	if r.getStoreEra() < r.era {
 		r.startCatchUp(r.checkpoint)
+		return
+	}
+	if !r.allowsRounds() {
 		return
 	}
 	// The blocks that catch-up appended are in no log record.

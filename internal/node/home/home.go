@@ -96,7 +96,7 @@ func Open(directory string) (*Home, error) {
 		return nil, errors.Join(err, opened.Close())
 	}
 	var configError, keyError, genesisError error
-	opened.Config, configError = opened.loadConfig()
+	opened.Config, configError = opened.LoadConfig(opened.GetPath(ConfigFile))
 	opened.Key, keyError = keys.Load(opened.GetPath(KeyFile))
 	opened.Genesis, opened.Network, genesisError = genesis.LoadDocument(opened.GetPath(genesis.FileName))
 	if err := errors.Join(configError, keyError, genesisError); err != nil {

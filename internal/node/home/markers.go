@@ -40,9 +40,9 @@ func (h *Home) createMarker(name string) error {
 	return storage.WriteFile(storage.OSFS{}, h.GetPath(name), nil)
 }
 
-// loadConfig refuses to apply the default of storage.archive to the data of an archive, since a start would prune it.
-func (h *Home) loadConfig() (config.Config, error) {
-	path := h.GetPath(ConfigFile)
+// LoadConfig reads the configuration at path for this home. It refuses to apply the default of
+// storage.archive to the data of an archive, since a start would prune it.
+func (h *Home) LoadConfig(path string) (config.Config, error) {
 	loaded, err := config.Load(path)
 	if err != nil || config.HasArchiveKey(path) {
 		return loaded, err
