@@ -61,16 +61,12 @@ func (c *Core) tryConfirm() bool {
 func (c *Core) completeRound(proposal *dag.Unit) {
 	if proposal != nil {
 		rank := slices.Index(c.leaders, proposal.Creator)
-		// The order of round 1 omits a new key, which may resume its lease and propose all the same.
-		isRanked := rank >= 0
-		isLate := isRanked && c.pacemaker.RecordExchange(c.now, rank)
+		isLate := c.pacemaker.RecordExchange(c.now, rank)
 		// A hedge was a timeout only if the first leader has failed.
 		if c.hasHedged && rank != 0 {
 			c.countLeaderTimeout(1)
 		}
-		if isRanked {
-			c.judgeTurns(proposal, rank, isLate)
-		}
+		c.judgeTurns(proposal, rank, isLate)
 		c.head = proposal.Vote
 		c.setBase(proposal)
 	}

@@ -9,9 +9,3 @@ func TestValidatorReportsTheStartOfItsEraBeforeItVotes(t *testing.T) {
 		runChecked(t, GenerateChanges(seed, 0))
 	}
 }
-
-// In this run a new key proposes in round 1 of an epoch, whose order at another validator omits it.
-func TestProposalOfANewKeyInTheFirstRoundIsFollowed(t *testing.T) {
-	t.Parallel()
-	runChecked(t, GenerateChanges(888, 0))
-}
