@@ -69,6 +69,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	inspector.transport.verifiesProofs = !config.SkipProofs
 	return newClient(inspector, config)
 }
 

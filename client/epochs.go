@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -58,14 +56,11 @@ func (a Anchor) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
 
 // UnmarshalText parses the text form.
 func (a *Anchor) UnmarshalText(text []byte) error {
-	fields := append(strings.SplitN(strings.TrimSpace(string(text)), ":", 3), "", "")
-	epoch, epochErr := strconv.ParseUint(fields[0], 10, 32)
-	seconds, timeErr := strconv.ParseUint(fields[2], 10, 32)
-	if errors.Join(epochErr, timeErr, a.Hash.UnmarshalText([]byte(fields[1]))) != nil || !a.isExplicit() {
-		return fmt.Errorf("anchor is %.100q, expected EPOCH:HASH:UNIX_SECONDS", text)
+	anchor, confirmedAt, err := membership.ParseAnchor(string(text))
+	if err == nil {
+		*a = Anchor{anchor.Epoch, anchor.Hash, confirmedAt}
 	}
-	a.Epoch, a.ConfirmedAt = Epoch(epoch), time.Unix(int64(seconds), 0)
-	return nil
+	return err
 }
 
 // EpochInfo describes the latest epoch. Its fields follow from verified transitions.

@@ -82,6 +82,10 @@ func (b delayedBackend) WaitForCommitChain(ctx context.Context, height Height, t
 	return b.getView().WaitForCommitChain(ctx, height, threshold, false)
 }
 
+func (b delayedBackend) GetFinalHeightForCaller(_ context.Context, threshold Percent) Height {
+	return b.GetFinalHeight(threshold)
+}
+
 func (b delayedBackend) GetFinalHeight(threshold Percent) Height {
 	return b.getView().GetFinalHeight(threshold)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 )
 
 const (
@@ -19,19 +20,26 @@ const (
 // queryStreamPage is queryStream for the page from height on. It fails with ErrThresholdUnreachable once a change prevents its proof at threshold for good.
 func queryStreamPage[T any](ctx context.Context, c *Client, policy queryPolicy, height Height, threshold Percent, call nodeCall[T]) (T, error) {
 	// Every transition reaches DefaultThreshold.
-	if threshold <= DefaultThreshold || c.skipProofs {
+	if threshold <= DefaultThreshold {
 		return queryStream(ctx, c, policy, call)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		for waitForDuration(ctx, limitCheckInterval) == nil {
+		for !c.skipProofs && waitForDuration(ctx, limitCheckInterval) == nil {
 			if err := c.checkThresholdLimit(ctx, height, threshold); err != nil {
 				cancel(err)
 			}
 		}
 	}()
-	page, err := queryStream(ctx, c, policy, call)
+	page, err := queryStream(ctx, c, policy, func(ctx context.Context, target *node) (T, error) {
+		page, err := call(ctx, target)
+		// A client without proofs has the limits of the node's anchor.
+		if limitErr := convert.DecodeThresholdLimit(err); limitErr != nil && c.skipProofs {
+			cancel(limitErr)
+		}
+		return page, err
+	})
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrThresholdUnreachable) {
 		return page, cause
 	}

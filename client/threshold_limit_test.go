@@ -16,7 +16,9 @@ type highThresholdBackend struct {
 	readyAt time.Time
 }
 
-func (b highThresholdBackend) GetFinalHeight(Percent) Height { return b.Chain.GetFinalHeight(1) }
+func (b highThresholdBackend) GetFinalHeightForCaller(context.Context, Percent) Height {
+	return b.GetFinalHeight(1)
+}
 
 func (b highThresholdBackend) WaitUntilFinal(ctx context.Context, height Height, _ Percent) error {
 	return b.Chain.WaitUntilFinal(ctx, height, 1)

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 )
 
@@ -39,6 +40,8 @@ type protocolTransport struct {
 	dial         func(ctx context.Context, network, address string) (net.Conn, error)
 	// http1Until maps a host to the time until which it gets HTTP/1.1. That is zero if its last call has succeeded with HTTP/2.
 	http1Until sync.Map
+	// verifiesProofs adds api.VerifiesProofsHeader to each request.
+	verifiesProofs bool
 }
 
 func newProtocolTransport(tlsConfig *tls.Config) *protocolTransport {
@@ -68,8 +71,13 @@ func newProtocolTransport(tlsConfig *tls.Config) *protocolTransport {
 
 // RoundTrip implements http.RoundTripper.
 func (t *protocolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.GetBody == nil {
+	if t.verifiesProofs || request.GetBody == nil {
 		request = request.Clone(request.Context())
+	}
+	if t.verifiesProofs {
+		request.Header.Set(api.VerifiesProofsHeader, "true")
+	}
+	if request.GetBody == nil {
 		request.Body = &envelopeReader{ReadCloser: request.Body}
 	}
 	response, err := t.sendRequest(request)

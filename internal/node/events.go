@@ -13,6 +13,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/mesh"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/statuspage"
+	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 )
 
 const (
@@ -28,6 +29,7 @@ type eventLog struct {
 	*payments.Service
 	mesh      *mesh.Mesh
 	threshold chain.Percent
+	getLimits func() *epochstore.Limits
 	// certificateSignal wakes the catch-up server, whose followers wait for certificates.
 	certificateSignal chan struct{}
 	roleListener      RoleListener
@@ -48,9 +50,9 @@ type eventLog struct {
 
 func (e *eventLog) OnFinality(heights *chain.FinalHeights) {
 	e.mutex.Lock()
-	if heights[e.threshold] > e.finalHeight {
+	if height := e.getLimits().CapHeights(*heights)[e.threshold]; height > e.finalHeight {
 		e.hasFinalizedLive = e.finalHeight != 0 && e.state != replica.StateCatchingUp
-		e.finalHeight, e.lastFinalTime = heights[e.threshold], time.Now()
+		e.finalHeight, e.lastFinalTime = height, time.Now()
 	}
 	e.mutex.Unlock()
 	e.Service.OnFinality(heights)

@@ -246,6 +246,7 @@ func (n *node) closeListenerAtExit(listener net.Listener) {
 func (n *node) openReplica(ctx context.Context) error {
 	network, settings, verifier := n.home.Network, &n.home.Config, newEpochVerifier(n.home.Network)
 	threshold := chain.Percent(settings.Consensus.ThresholdPercent)
+	n.home.Epochs.SetAnchor(settings.Consensus.GetAnchor())
 	peerTransport := n.hooks.WrapTransport.wrapComponent(n.mesh)
 	if err := n.home.SyncFiles(); err != nil {
 		return err
@@ -261,7 +262,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.ledger = state.ledger
 	n.payments = payments.New(payments.Config{
 		Network: network, Ledger: n.ledger, Verifier: verifier, FS: storage.OSFS{}, Directory: n.home.GetPath(home.IndexDirectory),
-		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, Logger: n.logger,
+		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, GetLimits: n.home.Epochs.GetLimits, Logger: n.logger,
 		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
 		OnPendingRead: func() { sendSignal(n.pendingSignal) }, ReplayHeapLimit: defaultHeapGoal,
 	})
@@ -281,7 +282,10 @@ func (n *node) openReplica(ctx context.Context) error {
 	}
 	n.closers = append(n.closers, n.payments.Close)
 
-	n.events = eventLog{Service: n.payments, mesh: n.mesh, threshold: threshold, state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1)}
+	n.events = eventLog{
+		Service: n.payments, mesh: n.mesh, threshold: threshold, getLimits: n.home.Epochs.GetLimits,
+		state: replica.StateCatchingUp, lastFinalTime: n.startTime, certificateSignal: make(chan struct{}, 1),
+	}
 	n.events.checkStaleness = func() bool { return n.replica.IsStale() }
 	n.events.roleListener = n.roleListener
 

@@ -225,6 +225,9 @@ func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mes
 	if current.status.Reason != "" {
 		causes = append(causes, current.status.Reason)
 	}
+	if err := n.payments.CheckOwnThreshold(); err != nil {
+		causes = append(causes, err.Error())
+	}
 	if progress := status.CatchUp; progress != nil && progress.TargetHeight > progress.Height {
 		causes = append(causes, fmt.Sprintf("%d blocks behind the certified height %d", progress.TargetHeight-progress.Height, progress.TargetHeight))
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -34,9 +35,12 @@ func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.
 // waitForOwnThreshold waits for at most briefTimeout until height is final at the node's threshold.
 func (s *Service) waitForOwnThreshold(ctx context.Context, height chain.Height) error {
 	err := waitWithTimeout(ctx, errThresholdNotReached, func(ctx context.Context) error {
-		return s.WaitUntilFinal(ctx, height, s.config.Threshold)
+		return s.WaitUntilFinal(api.WithVerifiesProofs(ctx, false), height, s.config.Threshold)
 	})
 	switch {
+	case errors.Is(err, membership.ErrThresholdUnreachable):
+		// The threshold is this node's, so another node may respond.
+		return fmt.Errorf("%w: %w", errThresholdNotReached, err)
 	case !errors.Is(err, errThresholdNotReached):
 		return err
 	case s.report.Load().refusalReason == api.ReasonNoQuorum:

@@ -31,7 +31,7 @@ func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryR
 		return page, err
 	}
 	// Clients may have been told that later transfers are final.
-	next := api.Position{Height: current.heights[threshold] + 1}
+	next := api.Position{Height: current.getHeights(api.VerifiesProofs(ctx))[threshold] + 1}
 	isPastEnd := max(request.From.Height, 1) >= next.Height
 	if isPastEnd {
 		next = request.From
@@ -57,7 +57,7 @@ func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryR
 // readFinalHistory returns a page of the blocks that current has as final at threshold.
 func (s *Service) readFinalHistory(ctx context.Context, request api.HistoryRequest, current *report, threshold chain.Percent) (api.HistoryPage, error) {
 	unavailable := current.checkReadable()
-	from, finalHeight := max(request.From.Height, 1), current.heights[threshold]
+	from, finalHeight := max(request.From.Height, 1), current.getHeights(api.VerifiesProofs(ctx))[threshold]
 	if request.ToHeight != 0 && request.ToHeight <= finalHeight {
 		finalHeight, unavailable = request.ToHeight, nil
 	}

@@ -82,8 +82,9 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 		return api.Result{}, cmp.Or(unavailable, waitErr, search.err, notFound)
 	}
 	result, current := search.result, s.report.Load()
-	result.Threshold = current.heights.GetThreshold(result.Height)
+	result.Threshold = current.getHeights(api.VerifiesProofs(ctx)).GetThreshold(result.Height)
 	if result.Threshold < threshold {
+		unavailable = cmp.Or(unavailable, current.checkReachable(threshold, api.VerifiesProofs(ctx)))
 		if result.Height <= current.lostHeight {
 			return pending, cmp.Or[error](unavailable, errThresholdNotRegained)
 		}
@@ -93,8 +94,8 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 }
 
 // ReadBlockHeader implements api.DataBackend.
-func (s *Service) ReadBlockHeader(_ context.Context, height chain.Height, threshold chain.Percent) (*api.Block, error) {
-	reached, err := s.getReachedThreshold(height, threshold)
+func (s *Service) ReadBlockHeader(ctx context.Context, height chain.Height, threshold chain.Percent) (*api.Block, error) {
+	reached, err := s.getReachedThreshold(ctx, height, threshold)
 	if err != nil {
 		return nil, err
 	}
@@ -113,8 +114,8 @@ func (s *Service) ReadBlockHeader(_ context.Context, height chain.Height, thresh
 }
 
 // ReadBlock implements api.DataBackend.
-func (s *Service) ReadBlock(_ context.Context, height chain.Height, threshold chain.Percent, withTransfers bool) (*api.Block, error) {
-	reached, err := s.getReachedThreshold(height, threshold)
+func (s *Service) ReadBlock(ctx context.Context, height chain.Height, threshold chain.Percent, withTransfers bool) (*api.Block, error) {
+	reached, err := s.getReachedThreshold(ctx, height, threshold)
 	if err != nil {
 		return nil, err
 	}

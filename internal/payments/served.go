@@ -44,8 +44,8 @@ func (s *Service) WaitForHeightStatus(ctx context.Context, threshold chain.Perce
 		return api.HeightUnknown, err
 	case !current.continuity.AllowsFinalHeight():
 		return api.HeightUnknown, current.checkReadable()
-	case current.heights[threshold] < current.lostHeight:
-		return api.HeightUnknown, errThresholdNotRegained
+	case current.getHeights(api.VerifiesProofs(ctx))[threshold] < current.lostHeight:
+		return api.HeightUnknown, cmp.Or[error](current.checkReachable(threshold, api.VerifiesProofs(ctx)), errThresholdNotRegained)
 	case !current.hasLastBlock && (current.continuity != replica.ContinuityVerified || current.refusalReason != ""):
 		return api.HeightStale, nil
 	}
@@ -55,12 +55,22 @@ func (s *Service) WaitForHeightStatus(ctx context.Context, threshold chain.Perce
 // WaitUntilFinal implements api.DataBackend. It returns an *api.UnavailableError
 // as soon as the node stops following the chain, so that a stream moves to another node.
 func (s *Service) WaitUntilFinal(ctx context.Context, height chain.Height, threshold chain.Percent) error {
-	return s.waitForReport(ctx, func(current *report) bool { return current.heights[threshold] >= height })
+	var limitErr error
+	verifiesProofs := api.VerifiesProofs(ctx)
+	err := s.waitForReport(ctx, func(current *report) bool {
+		if current.getHeights(verifiesProofs)[threshold] >= height {
+			return true
+		} else if current.getUnavailableReason() == "" {
+			limitErr = current.checkReachable(threshold, verifiesProofs)
+		}
+		return limitErr != nil
+	})
+	return cmp.Or(err, limitErr)
 }
 
 // getReachedThreshold returns the threshold of a stored block that may be shown at threshold.
-func (s *Service) getReachedThreshold(height chain.Height, threshold chain.Percent) (chain.Percent, error) {
-	heights, err := &s.report.Load().heights, s.checkRetained(height)
+func (s *Service) getReachedThreshold(ctx context.Context, height chain.Height, threshold chain.Percent) (chain.Percent, error) {
+	heights, err := s.report.Load().getHeights(api.VerifiesProofs(ctx)), s.checkRetained(height)
 	if err == nil && height > heights[threshold] {
 		err = fmt.Errorf("block %d is above the height %d that is final at %d%%: %w",
 			height, heights[threshold], threshold, api.ErrNotFound)

@@ -38,6 +38,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore"
+	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 )
 
 const (
@@ -68,6 +69,8 @@ type Config struct {
 	ReplayHeapLimit uint64
 	// Threshold is the threshold that account reads and account histories wait for.
 	Threshold chain.Percent
+	// GetLimits, if set, returns the limits that the transitions since the node's anchor put on its thresholds.
+	GetLimits func() *epochstore.Limits
 	// OnPending, if set, is called from any goroutine when the pool becomes non-empty. It must not block.
 	OnPending func()
 	// OnPendingRead is called from any goroutine when GetPendingRead has risen. It must not block.
@@ -133,7 +136,11 @@ type Service struct {
 
 // report is what the replica has told this service. A published value is immutable.
 type report struct {
-	heights      chain.FinalHeights
+	// uncappedHeights refers to the set that signed each proof, and heights to the node's anchor, through limits.
+	// They are equal up to the network threshold. limits may be nil.
+	heights, uncappedHeights chain.FinalHeights
+	limits                   *epochstore.Limits
+
 	certificates chain.CertificateTable
 	// summits holds the recent summit proofs, in ascending order of height.
 	summits []*heldSummit
@@ -200,7 +207,7 @@ func New(config Config) *Service {
 	service.pool.SetSourceHashFunc(config.GetSourceHash)
 	service.application = &paymentApplication{Executor: config.Ledger, Pool: service.pool, service: service}
 	service.report.Store(&report{refusalReason: api.ReasonCatchingUp})
-	service.waiters = newWaiterSet(func() *chain.FinalHeights { return &service.report.Load().heights })
+	service.waiters = newWaiterSet(service.report.Load)
 	service.settlements = newSettlementQueue(service.settleTransfers)
 	service.openChunkStores()
 	return service
@@ -388,8 +395,9 @@ func (s *Service) updateReport(update func(next *report)) {
 func (s *Service) OnFinality(heights *chain.FinalHeights) {
 	s.updateReport(func(next *report) {
 		for threshold, height := range heights {
-			next.heights[threshold] = max(next.heights[threshold], height)
+			next.uncappedHeights[threshold] = max(next.uncappedHeights[threshold], height)
 		}
+		s.applyLimits(next)
 		next.earlySummits = slices.DeleteFunc(slices.Clone(next.earlySummits), func(held *heldSummit) bool {
 			return held.proof.Commit.Height <= next.heights[1]
 		})
@@ -414,13 +422,18 @@ func (s *Service) OnContinuity(continuity replica.Continuity) {
 
 // OnCertificate implements a part of replica.Listener.
 func (s *Service) OnCertificate(certificate *chain.Certificate) {
+	hasNewLimits := false
 	s.updateReport(func(next *report) {
+		hasNewLimits = s.applyLimits(next)
 		if latest := next.certificates[0]; latest != nil && latest.Headers[0].Body.Era < certificate.Headers[0].Body.Era {
 			next.certificates.CloneCertificates()
 		}
 		next.certificates.AddCertificate(certificate, certificate.GetThreshold(s.config.Network.GetValidatorsAt(certificate.Commit.Height)))
 		next.dropOldSummits(s.store, certificate.Commit.Height)
 	})
+	if hasNewLimits {
+		s.waiters.notifyFinality()
+	}
 }
 
 // OnState implements a part of replica.Listener.

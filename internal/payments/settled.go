@@ -30,11 +30,11 @@ type settlement struct {
 }
 
 // bindResult addresses a final or expired result to the settlement's waiter.
-func (c *settlement) bindResult(pending pendingResult, heights *chain.FinalHeights) pendingResult {
-	if !pending.isDue(heights) && (c.unavailableReason != "" || !c.beginWait()) {
+func (c *settlement) bindResult(pending pendingResult, current *report) pendingResult {
+	pending.waiter = c.waiter
+	if !pending.isDue(current) && (c.unavailableReason != "" || !c.beginWait()) {
 		return c.buildUnknownResult(api.ReasonTimeout)
 	}
-	pending.waiter = c.waiter
 	return pending
 }
 
@@ -77,7 +77,7 @@ func (s *Service) settleTransfers(ctx context.Context, lane settlementLane, batc
 		err := cmp.Or(searched.search.err, searched.sealErr)
 		switch _, isPruned := errors.AsType[*api.PrunedError](err); {
 		case searched.search.isFound():
-			results = append(results, searched.bindResult(newFinalResult(searched.waiter.submission, searched.search.result), s.waiters.getHeights()))
+			results = append(results, searched.bindResult(newFinalResult(searched.waiter.submission, searched.search.result), s.report.Load()))
 		case !lane.mayWait && (searched.search.needsIndex() || errors.Is(searched.sealErr, expiry.ErrNeedsRebuild)):
 			if searched.beginWait() {
 				postponed = append(postponed, searched)
@@ -117,7 +117,7 @@ func (s *Service) settleExpired(ctx context.Context, lane settlementLane, batch 
 		case proofs[index].Absence == nil:
 			current.isOrdered = true
 		default:
-			results = append(results, current.bindResult(newExpiredResult(current.waiter.submission, proofs[index].Height), s.waiters.getHeights()))
+			results = append(results, current.bindResult(newExpiredResult(current.waiter.submission, proofs[index].Height), s.report.Load()))
 		}
 	}
 	s.waiters.deliverOrQueueResults(results)

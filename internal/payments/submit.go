@@ -21,7 +21,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 	unavailableReason := current.getUnavailableReason()
 	owner := &submission{
 		deliver: deliver, threshold: request.Threshold, withInclusion: request.WithInclusion, clientHash: api.GetClientHash(request.ConnectionID),
-		deliverProvisional: request.DeliverProvisional,
+		deliverProvisional: request.DeliverProvisional, verifiesProofs: api.VerifiesProofs(ctx),
 	}
 	var results []api.Result
 	decisions := s.pool.Admit(mempool.Submission{
@@ -49,7 +49,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 				executedHeight: decision.Height, isOrdered: decision.Verdict == mempool.VerdictOrdered, unavailableReason: unavailableReason,
 			}
 			if decision.Verdict == mempool.VerdictExpired {
-				expiredResults = append(expiredResults, added.bindResult(newExpiredResult(owner, decision.Height), &current.heights))
+				expiredResults = append(expiredResults, added.bindResult(newExpiredResult(owner, decision.Height), current))
 			} else {
 				added.waiter.isSearching.Store(true)
 				settlements = append(settlements, added)

@@ -31,6 +31,8 @@ type submission struct {
 	threshold     chain.Percent
 	withInclusion bool
 	clientHash    uint64
+	// verifiesProofs selects the heights of report.getHeights.
+	verifiesProofs bool
 	// deliverProvisional is nil unless the client has requested provisional results.
 	deliverProvisional func([]api.ProvisionalResult)
 	// isTimedOut is set before the timeout reads waiter.isSearching.
@@ -67,8 +69,8 @@ type pendingResult struct {
 	threshold chain.Percent
 }
 
-func (p *pendingResult) isDue(heights *chain.FinalHeights) bool {
-	return heights[p.threshold] >= p.height
+func (p *pendingResult) isDue(current *report) bool {
+	return current.getHeights(p.waiter.submission.verifiesProofs)[p.threshold] >= p.height
 }
 
 // removalEvent holds the removals that the block at height caused. block is nil after a snapshot.
@@ -85,7 +87,7 @@ type removalEvent struct {
 //  3. The dispatcher delivers the pending results that are final, one call per submission.
 //  4. A timeout or a cancellation ends the submission's remaining waiters at any step.
 type waiterSet struct {
-	getHeights func() *chain.FinalHeights
+	getReport func() *report
 
 	mutex       sync.Mutex
 	byID        map[chain.Hash]*waiter
@@ -109,9 +111,9 @@ type waiterSet struct {
 	dispatcher        sync.WaitGroup
 }
 
-func newWaiterSet(getHeights func() *chain.FinalHeights) *waiterSet {
+func newWaiterSet(getReport func() *report) *waiterSet {
 	return &waiterSet{
-		getHeights: getHeights, byID: map[chain.Hash]*waiter{}, submissions: map[*submission]struct{}{}, reservedCounts: map[uint64]int{},
+		getReport: getReport, byID: map[chain.Hash]*waiter{}, submissions: map[*submission]struct{}{}, reservedCounts: map[uint64]int{},
 		stats: Stats{RefusedTotals: map[api.Reason]uint64{}}, wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
 }
@@ -412,13 +414,13 @@ func newExpiredResult(owner *submission, height chain.Height) pendingResult {
 }
 
 // countExcessResults returns, by client, the withheld results beyond a max-min fair share of maxPendingResults.
-func countExcessResults(pendingResults []pendingResult, heights *chain.FinalHeights) map[uint64]int {
+func countExcessResults(pendingResults []pendingResult, current *report) map[uint64]int {
 	if len(pendingResults) <= maxPendingResults {
 		return nil
 	}
 	counts := map[uint64]int{}
 	for index := range pendingResults {
-		if pending := &pendingResults[index]; !pending.isDue(heights) {
+		if pending := &pendingResults[index]; !pending.isDue(current) {
 			counts[pending.waiter.submission.clientHash]++
 		}
 	}
@@ -434,17 +436,17 @@ func countExcessResults(pendingResults []pendingResult, heights *chain.FinalHeig
 
 // deliverPendingResults delivers the pending results that are final and returns the others.
 func (w *waiterSet) deliverPendingResults(pendingResults []pendingResult) []pendingResult {
-	heights := w.getHeights()
-	excessCounts := countExcessResults(pendingResults, heights)
+	current := w.getReport()
+	excessCounts := countExcessResults(pendingResults, current)
 	resultsBySubmission := map[*submission][]api.Result{}
 	keptCount := 0
 	for index := range pendingResults {
 		pending := &pendingResults[index]
 		result := &pending.result
 		switch {
-		case pending.isDue(heights):
+		case pending.isDue(current):
 			if result.Status == api.StatusFinal {
-				result.Threshold = heights.GetThreshold(pending.height)
+				result.Threshold = current.getHeights(pending.waiter.submission.verifiesProofs).GetThreshold(pending.height)
 			}
 		case excessCounts[pending.waiter.submission.clientHash] > 0:
 			excessCounts[pending.waiter.submission.clientHash]--

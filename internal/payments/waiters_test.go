@@ -39,7 +39,7 @@ func TestOpenWaiterRetainsNoCompletedOnes(t *testing.T) {
 }
 
 func TestPendingResultsAreEvictedFromTheLargestClient(t *testing.T) {
-	set := newWaiterSet(func() *chain.FinalHeights { return new(chain.FinalHeights) })
+	set := newWaiterSet(func() *report { return new(report) })
 	var pendingResults []pendingResult
 	var evictedCounts [2]int
 	for client, resultCount := range []int{10, maxPendingResults} {

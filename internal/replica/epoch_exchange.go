@@ -42,6 +42,7 @@ type epochExchange struct {
 	observers map[transport.PeerID]chain.Epoch
 	// requestAt is the time of the next request. requestDelay is 0 unless a peer is in a later epoch.
 	requestAt, requestDelay time.Duration
+	heavierTransitions      heavierTransitionState
 }
 
 type peerEpoch struct {
@@ -73,6 +74,10 @@ func (r *Replica) screenEpoch(peer transport.PeerID, encoded []byte) bool {
 	kind := encoded[0]
 	if kind == kindEpochNotice || kind == transport.KindEpochs {
 		r.handleEpochMessage(peer, encoded)
+		return true
+	}
+	if kind == kindTransitionRequest || kind == kindTransitionResponse {
+		r.handleTransitionMessage(peer, encoded)
 		return true
 	}
 	if epoch, isObserver := r.exchange.observers[peer]; isObserver && epoch < r.config.Network.Epoch {
@@ -221,7 +226,11 @@ func (r *Replica) updateFallbackPeer() {
 }
 
 // requestEpochs sends a request to one validator and one observer of those that have stated a later epoch.
+// It also fetches heavier transitions of the known epochs.
 func (r *Replica) requestEpochs() {
+	if r.jobs.running == nil {
+		r.fetchHeavierTransitions()
+	}
 	exchange := &r.exchange
 	if exchange.requestDelay == 0 || !r.hasReached(exchange.requestAt) {
 		return

@@ -27,7 +27,7 @@ func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulru
 		}
 	}
 	// The backend reads the state and may then wait for its threshold, so the node must be current at both times.
-	wasCurrent := s.isCurrent(chain.NetworkThreshold)
+	wasCurrent := s.isCurrent(ctx, chain.NetworkThreshold)
 	var account api.Account
 	var encodedProof []byte
 	if request.Msg.GetWithProof() {
@@ -39,7 +39,7 @@ func (s *service) GetAccount(ctx context.Context, request *connect.Request[bulru
 		return nil, convert.EncodeError(err)
 	}
 	response := convert.EncodeAccount(account)
-	response.Proof, response.IsCurrent = encodedProof, request.Msg.GetWaitForNewBlocks() || (wasCurrent && s.isCurrent(chain.NetworkThreshold))
+	response.Proof, response.IsCurrent = encodedProof, request.Msg.GetWaitForNewBlocks() || (wasCurrent && s.isCurrent(ctx, chain.NetworkThreshold))
 	return connect.NewResponse(response), nil
 }
 

@@ -72,7 +72,7 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 		}
 		response.IsStale = status != api.HeightCurrent
 	}
-	finalHeight := s.backend.GetFinalHeight(blocks.threshold)
+	finalHeight := s.backend.GetFinalHeightForCaller(ctx, blocks.threshold)
 	if status != api.HeightUnknown {
 		response.FinalHeight = uint64(finalHeight)
 	}
@@ -96,8 +96,8 @@ func (s *service) ReadBlocks(ctx context.Context, request *connect.Request[bulru
 }
 
 // isCurrent reports whether the node follows the chain. It does not wait.
-func (s *service) isCurrent(threshold chain.Percent) bool {
-	canceled, cancel := context.WithCancel(context.Background())
+func (s *service) isCurrent(ctx context.Context, threshold chain.Percent) bool {
+	canceled, cancel := context.WithCancel(ctx)
 	cancel()
 	status, err := s.backend.WaitForHeightStatus(canceled, threshold)
 	return err == nil && status == api.HeightCurrent

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
 )
 
@@ -89,7 +90,7 @@ func (h *Handler) newCall(writer http.ResponseWriter, request *http.Request, cla
 		connection: quota.GetConnection(request.Context()), body: requestBody{source: request.Body}, isHTTP2: request.ProtoMajor == 2,
 		isJSON: strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "json"),
 	}
-	c.ctx, c.cancel = context.WithCancelCause(request.Context())
+	c.ctx, c.cancel = context.WithCancelCause(api.WithVerifiesProofs(request.Context(), request.Header.Get(api.VerifiesProofsHeader) == "true"))
 	c.task = h.scheduler.NewTask(c.ctx, c.client, class)
 	c.writerTask = c.task
 	c.ctx = quota.WithTask(context.WithValue(c.ctx, callKey{}, c), c.task)

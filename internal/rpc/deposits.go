@@ -71,7 +71,7 @@ func (d *depositScan) fillPage(ctx, waitContext context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if err := d.scanThrough(ctx, d.backend.GetFinalHeight(d.threshold)); err != nil || waitContext.Err() != nil {
+		if err := d.scanThrough(ctx, d.backend.GetFinalHeightForCaller(ctx, d.threshold)); err != nil || waitContext.Err() != nil {
 			return err
 		}
 	}

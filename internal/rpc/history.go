@@ -31,18 +31,20 @@ func (s *service) ListAccountTransfers(
 	if err := checkArguments(limitErr, addressErr, thresholdErr); err != nil {
 		return nil, err
 	}
+	// No proof of the caller checks the node's own threshold.
+	ctx = api.WithVerifiesProofs(ctx, request.Msg.GetThresholdPercent() != 0 && api.VerifiesProofs(ctx))
 	if query.ToHeight != 0 {
 		if err := s.waitForHeight(ctx, query.ToHeight, query.Threshold); err != nil {
 			return nil, err
 		}
 	}
 	threshold := max(query.Threshold, chain.NetworkThreshold)
-	wasCurrent := s.isCurrent(threshold)
+	wasCurrent := s.isCurrent(ctx, threshold)
 	response, err := s.readHistoryPage(ctx, query, request.Msg.GetWithPath())
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}
-	response.IsStale = !wasCurrent || !s.isCurrent(threshold)
+	response.IsStale = !wasCurrent || !s.isCurrent(ctx, threshold)
 	return connect.NewResponse(response), nil
 }
 
@@ -51,7 +53,7 @@ func (s *service) readHistoryPage(
 	ctx context.Context, query api.HistoryRequest, withPath bool,
 ) (*bulrushv1.ListAccountTransfersResponse, error) {
 	// Final heights never fall, so the page covers at least this one.
-	finalHeight := cmp.Or(query.ToHeight, s.backend.GetFinalHeight(query.Threshold))
+	finalHeight := cmp.Or(query.ToHeight, s.backend.GetFinalHeightForCaller(ctx, query.Threshold))
 	page, err := s.backend.ListAccountTransfers(ctx, query)
 	if err != nil {
 		return nil, err

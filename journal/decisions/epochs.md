@@ -60,7 +60,6 @@ without a gap of more than 0.5 s.
 - A third of the weight that is banned at once still stops the chain: no quorum remains to certify a change.
 - A set of fewer than four cannot rotate a key, because the continuing validators are no quorum.
 - A role change closes the client connections of that node.
-- A node's thresholds refer to the set of the block. Only clients cap them by the transitions since their anchor.
 
 ## Settings of the exchange of changes in 0.5.0
 

@@ -1,5 +1,5 @@
 // The API endpoints of a client, and the failover between them.
-import { type Client as ServiceClient, Code, ConnectError, createClient } from "@connectrpc/connect";
+import { type Client as ServiceClient, Code, ConnectError, createClient, type Interceptor } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 
 import { requireCondition, VerificationError } from "./encoding.js";
@@ -58,6 +58,12 @@ function shuffleNodes(nodes: ApiNode[]): ApiNode[] {
   return nodes.map((node) => ({ node, rank: Math.random() })).sort((left, right) => left.rank - right.rank).map(({ node }) => node);
 }
 
+/** Tells the node that this client proves each result, and so applies the limits of transitions itself. */
+const declareVerification: Interceptor = (next) => (request) => {
+  request.header.set("Bulrush-Verifies-Proofs", "true");
+  return next(request);
+};
+
 export class NodeSet {
   /** In a random order, so that different clients prefer different nodes. */
   readonly nodes: ApiNode[];
@@ -68,6 +74,7 @@ export class NodeSet {
       requireCondition(/^https?:\/\/[^/?#@]+(\/[^?#]*)?$/.test(url), `a node URL is ${JSON.stringify(url)}, expected http://HOST:PORT or https://HOST:PORT`);
       const transport = createConnectTransport({
         baseUrl: url, useBinaryFormat: true, binaryOptions: { readUnknownFields: false }, defaultTimeoutMs: CALL_TIMEOUT_MS, fetch: limitResponses(fetchResponse),
+        interceptors: [declareVerification],
       });
       return { url, service: createClient(BulrushService, transport), avoidedUntilMs: 0 };
     }));

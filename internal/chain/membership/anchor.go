@@ -3,6 +3,8 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -10,6 +12,18 @@ import (
 
 // ErrAnchorExpired is wrapped by the error about an anchor whose validators may have retired over a trust period ago.
 var ErrAnchorExpired = errors.New("the anchor has expired")
+
+// ParseAnchor parses the text EPOCH:HASH:UNIX_SECONDS. confirmedAt is a time at which the epoch was current.
+func ParseAnchor(text string) (anchor Anchor, confirmedAt time.Time, err error) {
+	fields := append(strings.SplitN(strings.TrimSpace(text), ":", 3), "", "")
+	epoch, epochErr := strconv.ParseUint(fields[0], 10, 32)
+	seconds, timeErr := strconv.ParseUint(fields[2], 10, 32)
+	if errors.Join(epochErr, timeErr, anchor.Hash.UnmarshalText([]byte(fields[1]))) != nil || anchor.Hash == (chain.Hash{}) {
+		return Anchor{}, time.Time{}, fmt.Errorf("anchor is %.100q, expected EPOCH:HASH:UNIX_SECONDS", text)
+	}
+	anchor.Epoch = chain.Epoch(epoch)
+	return anchor, time.Unix(int64(seconds), 0), nil
+}
 
 // CheckTrustPeriod returns an error that wraps ErrAnchorExpired if validators that were current at confirmedAt may, at the
 // time now, have been retired for so long that they no longer guard their keys. A quorum of those keys could continue its epoch.

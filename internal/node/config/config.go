@@ -12,6 +12,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
@@ -89,14 +90,22 @@ func (s *Storage) GetArchiveHeights() chain.HeightRange {
 
 // Consensus configures finality reports and round timing.
 type Consensus struct {
-	ThresholdPercent int      `toml:"threshold_percent"`
-	MinRound         Duration `toml:"min_round"`
-	IdleRound        Duration `toml:"idle_round"`
-	InitialDelay     Duration `toml:"initial_delay"`
-	MinTimeout       Duration `toml:"min_timeout"`
-	MaxTimeout       Duration `toml:"max_timeout"`
+	ThresholdPercent int `toml:"threshold_percent"`
+	// Anchor is the text of the epoch to which the node's thresholds refer, or "" for the genesis.
+	Anchor       string   `toml:"anchor"`
+	MinRound     Duration `toml:"min_round"`
+	IdleRound    Duration `toml:"idle_round"`
+	InitialDelay Duration `toml:"initial_delay"`
+	MinTimeout   Duration `toml:"min_timeout"`
+	MaxTimeout   Duration `toml:"max_timeout"`
 	// IgnoredMode accepts a key that files of earlier releases may have.
 	IgnoredMode ignoredKey `toml:"mode"`
+}
+
+// GetAnchor returns the anchor of a valid configuration.
+func (c *Consensus) GetAnchor() membership.Anchor {
+	anchor, _, _ := membership.ParseAnchor(c.Anchor) // An error gives the genesis.
+	return anchor
 }
 
 // ignoredKey accepts any text and keeps none.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 )
 
@@ -62,6 +63,10 @@ func (c *Config) Validate() error {
 		checkKey("storage.archive", errors.New("value is false, expected true with storage.archive_from_height or storage.archive_to_height"))
 	}
 	checkKey("consensus.threshold_percent", validateRange(c.Consensus.ThresholdPercent, 1, int(chain.MaxThreshold)))
+	if c.Consensus.Anchor != "" {
+		_, _, err := membership.ParseAnchor(c.Consensus.Anchor)
+		checkKey("consensus.anchor", err)
+	}
 	checkKey("consensus", c.Consensus.GetTiming().Validate())
 	checkKey("log.level", validateChoice(c.Log.Level, slices.Sorted(maps.Keys(logLevels))...))
 	checkKey("log.format", validateChoice(c.Log.Format, "text", "json"))

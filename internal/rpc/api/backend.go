@@ -69,8 +69,10 @@ type DataBackend interface {
 	// of one of addresses. They include each height that the node has lost. last must be final.
 	ListActiveHeights(ctx context.Context, addresses []chain.PublicKey, first, last chain.Height, limit int) []chain.Height
 
-	// GetFinalHeight returns the highest block that is final at threshold.
+	// GetFinalHeight returns the highest block that is final at threshold, from the node's anchor.
 	GetFinalHeight(threshold chain.Percent) chain.Height
+	// GetFinalHeightForCaller is GetFinalHeight, but depends on VerifiesProofs(ctx), as all other methods with a threshold do.
+	GetFinalHeightForCaller(ctx context.Context, threshold chain.Percent) chain.Height
 	// WaitForHeightStatus qualifies the later results of GetFinalHeight. It waits for a few seconds at
 	// most, after a start. A node that has lost data returns an *UnavailableError until it has caught up.
 	WaitForHeightStatus(ctx context.Context, threshold chain.Percent) (HeightStatus, error)

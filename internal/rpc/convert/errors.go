@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -42,7 +43,7 @@ func EncodeError(err error) error {
 		code = connect.CodeUnavailable
 	case errors.Is(err, api.ErrNotFound):
 		code = connect.CodeNotFound
-	case errors.Is(err, api.ErrUnsupported):
+	case errors.Is(err, api.ErrUnsupported), errors.Is(err, membership.ErrThresholdUnreachable):
 		code = connect.CodeFailedPrecondition
 	case errors.Is(err, context.DeadlineExceeded):
 		code = connect.CodeDeadlineExceeded
@@ -79,6 +80,15 @@ type remoteError struct {
 
 func (e *remoteError) Error() string { return e.message }
 func (e *remoteError) Unwrap() error { return e.cause }
+
+// DecodeThresholdLimit returns an error that wraps membership.ErrThresholdUnreachable if err is a node's report of one, and otherwise nil.
+// DecodeError does not restore it, because a client that verifies proofs must not trust that report.
+func DecodeThresholdLimit(err error) error {
+	if err == nil || !errors.Is(DecodeError(err), api.ErrUnsupported) || !strings.Contains(err.Error(), membership.ErrThresholdUnreachable.Error()) {
+		return nil
+	}
+	return &remoteError{message: err.Error(), cause: membership.ErrThresholdUnreachable}
+}
 
 // DecodeError restores the errors of package api that callers test for, and returns any other error unchanged.
 func DecodeError(err error) error {

@@ -131,6 +131,11 @@ func (c *Chain) GetFinalHeight(threshold chain.Percent) chain.Height {
 	return chain.Height(len(c.listBlocks()))
 }
 
+// GetFinalHeightForCaller implements api.Backend.
+func (c *Chain) GetFinalHeightForCaller(_ context.Context, threshold chain.Percent) chain.Height {
+	return c.GetFinalHeight(threshold)
+}
+
 // WaitForHeightStatus implements api.Backend.
 func (c *Chain) WaitForHeightStatus(context.Context, chain.Percent) (api.HeightStatus, error) {
 	return api.HeightCurrent, nil

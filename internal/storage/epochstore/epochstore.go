@@ -33,6 +33,10 @@ type Store struct {
 	directory  string
 	history    *membership.History
 	latest     atomic.Pointer[durableEpochs]
+	// certifiedHeights has, at each epoch of history, the heights that the offered certificates of that epoch prove in its set.
+	certifiedHeights []chain.FinalHeights
+	anchor           membership.Anchor
+	limits           atomic.Pointer[Limits]
 }
 
 // durableEpochs is immutable.
@@ -47,12 +51,16 @@ type durableEpochs struct {
 func Open(fileSystem storage.FS, directory string, genesis *chain.Network, verifier chain.Verifier) (*Store, error) {
 	network, state := new(*genesis), new(*membership.GetState(genesis))
 	network.Membership, network.Latest, state.Network = state, new(atomic.Pointer[chain.Network]), network
-	s := &Store{fileSystem: fileSystem, directory: directory, history: membership.NewHistory(state, verifier)}
+	s := &Store{fileSystem: fileSystem, directory: directory, history: membership.NewHistory(state, verifier), certifiedHeights: make([]chain.FinalHeights, 1)}
 	s.publishEpochs(&durableEpochs{network: network})
 	for {
+		if err := s.readHeights(s.GetNetwork()); err != nil {
+			return nil, err
+		}
 		path := s.getPath(s.GetNetwork().Epoch + 1)
 		record, err := storage.ReadFile(fileSystem, path)
 		if errors.Is(err, fs.ErrNotExist) {
+			s.publishLimits()
 			return s, nil
 		} else if err != nil {
 			return nil, err
@@ -104,23 +112,29 @@ func (s *Store) GetRecord(epoch chain.Epoch) []byte {
 // AddRecord durably adds the epoch after the latest one, and keeps record. If the error wraps
 // chain.ErrInvalid, the store is unchanged. Any other error is fatal.
 func (s *Store) AddRecord(record []byte) error {
+	endedEpoch := s.GetNetwork().Epoch
 	next, err := s.verifyRecord(record)
-	if err == nil {
-		err = s.writeRecord(next.network.Epoch, record)
+	// Open derives the heights from the certificate in record, unless an earlier block has a heavier one.
+	if err == nil && s.certifiedHeights[endedEpoch].GetThreshold(1) > next.checkpoint.Certificate.GetThreshold(s.GetNetwork().Validators) {
+		err = s.writeHeights(endedEpoch)
 	}
 	if err == nil {
+		err = s.writeFile(s.getPath(next.network.Epoch), record)
+	}
+	if err == nil {
+		s.publishLimits()
 		s.publishEpochs(next)
 	}
 	return err
 }
 
-func (s *Store) writeRecord(epoch chain.Epoch, record []byte) error {
+func (s *Store) writeFile(path string, content []byte) error {
 	err := s.fileSystem.CreateDirectory(s.directory)
 	if err == nil {
-		err = storage.WriteFile(s.fileSystem, s.getPath(epoch), record)
+		err = storage.WriteFile(s.fileSystem, path, content)
 	}
 	if err != nil {
-		return fmt.Errorf("store epoch %d: %w", epoch, err)
+		return fmt.Errorf("store %s: %w", filepath.Base(path), err)
 	}
 	return nil
 }
@@ -146,17 +160,53 @@ func (s *Store) verifyRecord(record []byte) (*durableEpochs, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.certifiedHeights = append(s.certifiedHeights, chain.FinalHeights{})
+	s.raiseCertifiedHeights(checkpoint.Certificate)
 	return &durableEpochs{entry.Network, checkpoint, append(slices.Clip(previous.blocks), encodedBlock)}, nil
 }
 
-// OfferCertificate stores a verified certificate with the transition to its epoch, if it raises
-// the threshold of that transition. Only one of the epoch's first era can. An error is fatal.
+// OfferCertificate takes each verified certificate that the node reports, for GetLimits. It stores one with the transition
+// to its epoch, if it raises the threshold of that transition. Only one of the epoch's first era can. An error is fatal.
 func (s *Store) OfferCertificate(certificate *chain.Certificate) error {
-	entry, err := s.history.OfferCertificate(certificate)
+	if epoch := certificate.Commit.Epoch; s.raiseCertifiedHeights(certificate) && epoch < s.GetNetwork().Epoch {
+		if err := s.writeHeights(epoch); err != nil {
+			return err
+		}
+		s.publishLimits()
+	}
+	return s.storeRaisedTransition(s.history.OfferCertificate(certificate))
+}
+
+// OfferTransition verifies transition, and stores it if it is heavier than the stored one to epoch.
+// If the error wraps chain.ErrInvalid, the store is unchanged. Any other error is fatal.
+func (s *Store) OfferTransition(epoch chain.Epoch, transition *membership.Transition) (isRaised bool, err error) {
+	if latest := s.GetNetwork().Epoch; epoch == 0 || epoch > latest {
+		return false, fmt.Errorf("%w: got the transition to epoch %d, expected 1 to %d", chain.ErrInvalid, epoch, latest)
+	}
+	// The record keeps its block. The history compares only the hash of the epoch, which does not cover that.
+	readCommit := func(from *membership.Transition) chain.Commit {
+		return chain.ReadCommit(codec.NewReader(from.Certificate))
+	}
+	if readCommit(transition) != readCommit(s.history.ListEntries()[epoch].Transition) {
+		return false, fmt.Errorf("%w: the transition to epoch %d certifies another block than the stored one", chain.ErrInvalid, epoch)
+	}
+	entry, err := s.history.AddTransition(epoch, transition)
+	if entry != nil {
+		// The heights may derive from the certificate of the replaced record.
+		err = s.writeHeights(epoch - 1)
+	}
+	return entry != nil, s.storeRaisedTransition(entry, err)
+}
+
+// storeRaisedTransition takes the results of an addition to the history for a stored epoch.
+func (s *Store) storeRaisedTransition(entry *membership.Entry, err error) error {
 	if entry == nil || err != nil {
 		return err
 	}
-	return s.writeRecord(entry.Network.Epoch, s.GetRecord(entry.Network.Epoch))
+	if err = s.writeFile(s.getPath(entry.Network.Epoch), s.GetRecord(entry.Network.Epoch)); err == nil {
+		s.publishLimits()
+	}
+	return err
 }
 
 // CheckCommit returns an error if the store lacks an epoch that a commit among the node's other data names.

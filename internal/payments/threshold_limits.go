@@ -1,0 +1,55 @@
+package payments
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+)
+
+// getHeights returns the final heights for a caller. One that verifies proofs applies the limits of its own anchor.
+func (r *report) getHeights(verifiesProofs bool) *chain.FinalHeights {
+	if verifiesProofs {
+		return &r.uncappedHeights
+	}
+	return &r.heights
+}
+
+// applyLimits derives next.heights, and reports whether the limits have changed.
+func (s *Service) applyLimits(next *report) (hasChanged bool) {
+	next.heights = next.uncappedHeights
+	if s.config.GetLimits == nil {
+		return false
+	}
+	limits := s.config.GetLimits()
+	hasChanged, next.limits = limits != next.limits, limits
+	next.heights = limits.CapHeights(next.heights)
+	return hasChanged
+}
+
+// checkReachable returns an error that wraps membership.ErrThresholdUnreachable if a transition keeps the blocks above
+// r.heights from threshold. It returns nil during the first era after that transition, whose certificates can raise it.
+func (r *report) checkReachable(threshold chain.Percent, verifiesProofs bool) error {
+	if verifiesProofs || r.limits == nil {
+		return nil
+	}
+	entry, latest := r.limits.Transitions[threshold], r.certificates[0]
+	if entry == nil || latest == nil || latest.Headers[0].Body.Era <= entry.Network.FirstEra {
+		return nil
+	}
+	return fmt.Errorf("%w: the change to epoch %d is certified at only %d%%, so no block above height %d reaches %d%% from epoch %d; "+
+		"use a lower threshold, or a later consensus.anchor in the node's configuration",
+		membership.ErrThresholdUnreachable, entry.Network.Epoch, entry.Threshold, r.heights[threshold], threshold, r.limits.AnchorEpoch)
+}
+
+// CheckOwnThreshold returns an error if a transition has ended finality at the node's threshold.
+func (s *Service) CheckOwnThreshold() error {
+	return s.report.Load().checkReachable(s.config.Threshold, false)
+}
+
+// GetFinalHeightForCaller implements api.DataBackend.
+func (s *Service) GetFinalHeightForCaller(ctx context.Context, threshold chain.Percent) chain.Height {
+	return s.report.Load().getHeights(api.VerifiesProofs(ctx))[threshold]
+}

@@ -1,0 +1,121 @@
+package epochstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+// Limits says how far the transitions since an anchor let each threshold advance. It is immutable.
+//
+// A proof after a transition counts for at most the threshold of that transition, for earlier blocks too.
+// So a higher threshold ends at its last certificate before the transition.
+type Limits struct {
+	// AnchorEpoch is 0 unless the store has the epoch of the anchor, with its hash.
+	AnchorEpoch chain.Epoch
+	// Transitions has, at each threshold, the first epoch after AnchorEpoch whose transition is below it, or nil.
+	Transitions [chain.MaxThreshold + 1]*membership.Entry
+	// maxHeights applies to the thresholds that have an element of Transitions.
+	maxHeights chain.FinalHeights
+}
+
+// CapHeights returns the part of heights that is final from the anchor. Each of heights refers to the set that signed its proof.
+func (l *Limits) CapHeights(heights chain.FinalHeights) chain.FinalHeights {
+	for threshold, entry := range l.Transitions {
+		if entry != nil {
+			heights[threshold] = min(heights[threshold], l.maxHeights[threshold])
+		}
+	}
+	return heights
+}
+
+// SetAnchor selects the anchor of GetLimits, which is the genesis by default.
+func (s *Store) SetAnchor(anchor membership.Anchor) {
+	s.anchor = anchor
+	s.publishLimits()
+}
+
+// GetLimits returns the limits of the stored transitions. Their heights never fall, unless files are lost.
+func (s *Store) GetLimits() *Limits { return s.limits.Load() }
+
+func (s *Store) publishLimits() {
+	limits, entries := new(Limits), s.history.ListEntries()
+	if epoch := s.anchor.Epoch; uint64(epoch) < uint64(len(entries)) && entries[epoch].Network.EpochHash == s.anchor.Hash {
+		limits.AnchorEpoch = epoch
+	}
+	var earlierHeights chain.FinalHeights
+	reachable := chain.MaxThreshold
+	for epoch, entry := range entries {
+		for ; chain.Epoch(epoch) > limits.AnchorEpoch && reachable > entry.Threshold; reachable-- {
+			limits.Transitions[reachable], limits.maxHeights[reachable] = entry, earlierHeights[reachable]
+		}
+		for threshold, height := range s.certifiedHeights[epoch] {
+			earlierHeights[threshold] = max(earlierHeights[threshold], height)
+		}
+	}
+	s.limits.Store(limits)
+}
+
+// raiseCertifiedHeights reports whether certificate raises a height of its epoch above the network threshold, which every transition reaches.
+func (s *Store) raiseCertifiedHeights(certificate *chain.Certificate) bool {
+	entry, err := s.history.GetEntry(certificate.Commit.Epoch)
+	if err != nil {
+		return false
+	}
+	heights, threshold := &s.certifiedHeights[entry.Network.Epoch], certificate.GetThreshold(entry.Network.Validators)
+	if threshold <= chain.NetworkThreshold || certificate.Commit.Height <= heights[threshold] {
+		return false
+	}
+	heights.RaiseHeight(certificate.Commit.Height, threshold)
+	return true
+}
+
+func (s *Store) getHeightsPath(epoch chain.Epoch) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%010d.heights", epoch))
+}
+
+// encodeHeights returns the content of a heights file: the hash of the epoch, the heights, and a checksum.
+func encodeHeights(network *chain.Network, heights *chain.FinalHeights) []byte {
+	hash := network.GetEpochHash()
+	content := hash[:]
+	for _, height := range heights {
+		content = binary.AppendUvarint(content, uint64(height))
+	}
+	return binary.BigEndian.AppendUint32(content, storage.UpdateChecksum(0, content))
+}
+
+// decodeHeights returns zero heights unless content is an output of encodeHeights for network.
+func decodeHeights(network *chain.Network, content []byte) (heights chain.FinalHeights) {
+	reader := codec.NewReader(content)
+	reader.ReadBytes(len(chain.Hash{}))
+	for threshold := range heights {
+		heights[threshold] = chain.Height(reader.ReadUvarint(math.MaxUint64))
+	}
+	if string(encodeHeights(network, &heights)) != string(content) {
+		return chain.FinalHeights{}
+	}
+	return heights
+}
+
+// writeHeights stores the heights of an epoch that has ended. The replica's log has those of the latest epoch.
+func (s *Store) writeHeights(epoch chain.Epoch) error {
+	return s.writeFile(s.getHeightsPath(epoch), encodeHeights(s.history.ListEntries()[epoch].Network, &s.certifiedHeights[epoch]))
+}
+
+// readHeights ignores a missing or damaged file, whose loss only lowers thresholds.
+func (s *Store) readHeights(network *chain.Network) error {
+	content, err := storage.ReadFile(s.fileSystem, s.getHeightsPath(network.Epoch))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	s.certifiedHeights[network.Epoch] = decodeHeights(network, content)
+	return err
+}
