@@ -19,6 +19,10 @@ const (
 	maxExecutedBytes = 256 << 10
 	// lostBlockFailureCount is the number of failed requests after which the status names the block.
 	lostBlockFailureCount = 32
+	// The node stores only the last certificate of a chain of commits, and a proof reaches 8,192 blocks. So it takes a
+	// chain of over maxUsualCommitCount only after longChainFailureCount failed polls, when no peer seems to have a shorter one.
+	maxUsualCommitCount   = 3 * targetCommitCount
+	longChainFailureCount = 24
 )
 
 // queuedBlock is a block that a certificate proves and that is not executed yet.
@@ -120,7 +124,9 @@ func (c *Client) queueCommits(received *response) error {
 	if firstNew < 0 {
 		return nil
 	}
-	commits = commits[firstNew:]
+	if commits = commits[firstNew:]; len(commits) > maxUsualCommitCount && c.blockFailureCount < longChainFailureCount {
+		return errUnavailable
+	}
 	for index := 1; index < len(commits); index++ {
 		if commits[index].Previous != commits[index-1].ComputeHash() {
 			return fmt.Errorf("%w: commit %d does not extend the one before", chain.ErrInvalid, commits[index].Height)
