@@ -105,14 +105,8 @@ func (c *Client) linkPredecessors(ctx context.Context, first Height, successor *
 	if linked := c.ancestry.commits.findCommit(first, 0); linked != nil {
 		return linked, nil
 	}
-	for count := successor.Height - first; ; count /= 2 {
-		commits, err := runQuery(ctx, c.Inspector, queryPolicy{preferred: &c.archiveNode}, func(ctx context.Context, target *node) ([]chain.Commit, error) {
-			return fetchAncestors(ctx, target, successor.Height-count, successor)
-		})
-		if err == nil || count == 1 || ctx.Err() != nil {
-			return c.ancestry.commits.addCommits(commits, 0), err
-		}
-	}
+	commits, err := c.fetchPredecessors(ctx, first, successor)
+	return c.ancestry.commits.addCommits(commits, 0), err
 }
 
 // compareCommit reports whether a node other than source has a certificate for another commit at the height of signed.

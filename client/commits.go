@@ -90,7 +90,7 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 	proved, err := runQuery(ctx, c.Inspector, policy, func(ctx context.Context, target *node) (*provedCommit, error) {
 		// The claimant may be the only node with the proof, and without that a read can return a lower height.
 		for retryCount := 0; ; retryCount++ {
-			proved, err := c.fetchCommit(ctx, target, height, threshold)
+			proved, err := c.fetchJoinedCommit(ctx, target, height, threshold)
 			isTransient := err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrAnchorExpired) && !errors.As(convert.DecodeError(err), new(*PrunedError))
 			if !isTransient || target != claimant || retryCount == certificateRetryCount || waitForDuration(ctx, certificateRetryDelay) != nil {
 				return proved, err
@@ -248,6 +248,15 @@ func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, t
 	return proved, nil
 }
 
+// checkFileLength returns an error if a proof file cannot hold commitChain once it is extended down to height.
+func checkFileLength(commitChain *api.CommitChain, height Height, threshold Percent) error {
+	if length := commitChain.GetSignedCommit().Height - height; length > proof.MaxFileCommits {
+		return fmt.Errorf("the proof of height %d at %d%% has %d commits, and a proof file holds at most %d; "+
+			"a look-up checks it without a file", height, threshold, length, proof.MaxFileCommits)
+	}
+	return nil
+}
+
 // fetchCommitChain returns a verified chain for a proof file, from height to a certificate or, with acceptsSummit, a summit proof.
 func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, error) {
 	message, first, err := requestCommitChain(ctx, target, height, threshold, acceptsSummit, maxProbeCount)
@@ -264,9 +273,8 @@ func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Heig
 	if err := c.confirmCommit(ctx, target, commitChain.GetSignedCommit()); err != nil {
 		return nil, err
 	}
-	if length := commitChain.GetSignedCommit().Height - height; length > proof.MaxFileCommits {
-		return nil, fmt.Errorf("the proof of height %d at %d%% has %d commits, and a proof file holds at most %d; "+
-			"a look-up checks it without a file", height, threshold, length, proof.MaxFileCommits)
+	if err := checkFileLength(commitChain, height, threshold); err != nil {
+		return nil, err
 	}
 	commits, err := fetchAncestors(ctx, target, height, proof.GetFirstCommit(commitChain))
 	commitChain.Commits = append(commits, commitChain.Commits...)

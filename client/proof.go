@@ -112,7 +112,7 @@ func (c *Client) fetchProof(ctx context.Context, target *node, id Hash, threshol
 	}
 	commitChain, err := c.decodeCommitChain(ctx, target, response.GetCommitChain(), threshold)
 	if err == nil && threshold > chain.NetworkThreshold {
-		commitChain, err = c.fetchCommitChain(ctx, target, received.Height, threshold, acceptsSummit)
+		commitChain, err = c.fetchJoinedCommitChain(ctx, target, received.Height, threshold, acceptsSummit)
 	}
 	if err = cmp.Or(err, c.verifySignatures(received)); err != nil {
 		return nil, err
@@ -138,7 +138,7 @@ func (c *Client) GetExpiryProof(ctx context.Context, expired Transfer, threshold
 		if err != nil || absences[0].Absence == nil {
 			return nil, cmp.Or(err, errOrdered)
 		}
-		commitChain, err := c.fetchCommitChain(ctx, target, absences[0].Height, threshold, false)
+		commitChain, err := c.fetchJoinedCommitChain(ctx, target, absences[0].Height, threshold, false)
 		if err != nil {
 			return nil, err
 		}
