@@ -27,8 +27,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-// fileNameFormat has the first height and a random number, so that no name is used twice.
-const fileNameFormat = "%016x-%016x.chunks"
+const (
+	// fileNameFormat has the first height and a random number, so that no name is used twice.
+	fileNameFormat = "%016x-%016x.chunks"
+	// maxBackgroundCloseCount limits the file descriptors that one removeFiles leaves open.
+	maxBackgroundCloseCount = 4
+)
 
 // Config configures a Store.
 type Config struct {
@@ -141,11 +145,7 @@ func (s *Store) reportError(err error) {
 	s.config.Logger.Warn("queries will read the block store instead of an index file", "directory", s.config.Directory, "error", err)
 }
 
-// deleteFile unlinks path. An open handle moves the cost of freeing its blocks off this goroutine.
 func (s *Store) deleteFile(path string) {
-	if handle, err := s.config.FS.Open(path); err == nil {
-		defer handle.CloseInBackground()
-	}
 	if err := s.config.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.reportError(err)
 	}
@@ -164,10 +164,16 @@ func (s *Store) removeFiles(isRemoved func(*file) bool) {
 		return true
 	})
 	s.mutex.Unlock()
-	for _, deleted := range removed {
+	for index, deleted := range removed {
 		if s.active != nil && s.active.file == deleted {
 			_ = s.active.handle.Close() // Its content is discarded.
 			s.active = nil
+		}
+		// An open handle moves the cost of freeing the file's blocks off this goroutine.
+		if index < maxBackgroundCloseCount {
+			if handle, err := s.config.FS.Open(deleted.path); err == nil {
+				defer handle.CloseInBackground()
+			}
 		}
 		s.deleteFile(deleted.path)
 	}
