@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/payments"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/replica"
@@ -94,6 +95,7 @@ func repairLedger(options Options, cause error) (err error) {
 }
 
 // checkRebuildSpace fails if a second ledger would exceed the disk cap. Pruning reserves that space if it can.
+// It deletes the stored outcomes and seals if that makes the space.
 // Only the operator may delete the damaged ledger instead, because no peer may hold its accounts.
 func checkRebuildSpace(opened *home.Home) error {
 	if opened.Config.Storage.Archive {
@@ -104,9 +106,23 @@ func checkRebuildSpace(opened *home.Home) error {
 		requiredBytes += sumFileSizes(opened.GetPath(directory))
 	}
 	// With files that are set aside already, SetAsideFiles removes the present ones.
-	hasEarlierSet := ledger.HasSetAsideFiles(storage.OSFS{}, opened.GetPath(home.LedgerDirectory))
-	if diskCap := int64(opened.Config.Storage.DiskCap); requiredBytes > diskCap && !hasEarlierSet {
+	if ledger.HasSetAsideFiles(storage.OSFS{}, opened.GetPath(home.LedgerDirectory)) {
+		return nil
+	}
+	diskCap := int64(opened.Config.Storage.DiskCap)
+	var removed []string
+	for _, directory := range payments.ListOptionalDirectories(opened.GetPath(home.IndexDirectory)) {
+		if requiredBytes > diskCap {
+			requiredBytes, removed = requiredBytes-sumFileSizes(directory), append(removed, directory)
+		}
+	}
+	if requiredBytes > diskCap {
 		return fmt.Errorf("an automatic rebuild needs a storage.disk_cap of %d bytes, but it is %d", requiredBytes, diskCap)
+	}
+	for _, directory := range removed {
+		if err := os.RemoveAll(directory); err != nil {
+			return err
+		}
 	}
 	return nil
 }

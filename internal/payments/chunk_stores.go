@@ -17,7 +17,15 @@ const (
 	// Outcome records serve resends, which are recent. They take the disk cap divided by outcomeShareDivisor, and at most maxOutcomeBytes.
 	outcomeShareDivisor = 32
 	maxOutcomeBytes     = 512 << 20
+
+	sealDirectory    = "seals"
+	outcomeDirectory = "outcomes"
 )
+
+// ListOptionalDirectories returns the directories below Config.Directory that a node can run without, the least useful first.
+func ListOptionalDirectories(directory string) []string {
+	return []string{filepath.Join(directory, outcomeDirectory), filepath.Join(directory, sealDirectory)}
+}
 
 // openChunkStores precedes the block store's replay, which writes the records that a crash has lost.
 func (s *Service) openChunkStores() {
@@ -33,9 +41,9 @@ func (s *Service) openChunkStores() {
 		config.MaxFileBytes = min(config.MaxFileBytes, s.config.DiskCap/segmentsPerDiskCap)
 		outcomeBytes = min(outcomeBytes, s.config.DiskCap/outcomeShareDivisor)
 	}
-	config.Directory = filepath.Join(s.config.Directory, "seals")
+	config.Directory = filepath.Join(s.config.Directory, sealDirectory)
 	s.sealStore = chunkstore.Open(config)
-	config.Directory, config.MaxBytes = filepath.Join(s.config.Directory, "outcomes"), outcomeBytes
+	config.Directory, config.MaxBytes = filepath.Join(s.config.Directory, outcomeDirectory), outcomeBytes
 	s.outcomeStore = chunkstore.Open(config)
 }
 

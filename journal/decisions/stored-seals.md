@@ -44,3 +44,21 @@ On one busy AMD EPYC VM.
 `BenchmarkFollower` took 2.9 to 3.3 µs per transfer before and 2.6 to 3.6 µs after, in three alternating runs, so its noise hides the change. In a profile of an overloaded validator, the writes take 1%.
 
 The seals are the real price. An archive grows by 47 GB more a day at 15,000/s, and a validator's disk cap holds about 30% fewer blocks.
+
+The first version broke the automatic rebuild of a ledger under a cap of 16 MiB, because the new files took its space. A rebuild now deletes the outcomes, and then the seals, if it needs to (`TestLedgerRebuildTakesTheSpaceOfOutcomesAndSealsIfItMust`).
+
+## Runs
+
+Four validators, two to a core, at 15,000/s: a client's 900 expired transfers of 180 seconds were all proved in 3.6 s, and its new payments took at most 0.49 s. Before, 88 of 900 were still `unknown` after 90 s, and payments took up to 18.7 s.
+
+`overload-recovery`, scaled to seven validators on one core and 2 million accounts, on a machine whose other load changed the capacity between 8,000 and 16,600/s:
+
+| overload | before | after |
+| --- | --- | --- |
+| 21,000/s for 25 s, both builds at once, and then with their cores exchanged | 13,100 and 10,449/s | 10,721 and 12,110/s; both builds were slower on the same cores |
+| 15,000/s for 60 s | 12,090/s, recovers | 12,280/s, recovers |
+| 21,000/s for 60 s | 16,636/s, recovers; the machine was quiet, and no payment expired | 8,358/s, **does not recover** |
+| 28,000/s for 60 s | not run | 7,911/s, **does not recover** |
+
+In both failed runs the client's backlog exceeded the 30 s of an expiry. Each payment expired in that queue, was proved expired, signed again and appended to it: 2.5 million times in the last run.
+The validators spent 16 to 18% of their time on settlements, and the client 44% on checking its own signatures one by one in `verifyAbsence`. So cheap settlement is necessary for a recovery, but the client's queue needs a fix too.

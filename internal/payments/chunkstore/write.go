@@ -13,7 +13,7 @@ import (
 
 const (
 	// A file that AppendRecord writes has one slot per bytesPerSlot of Config.MaxFileBytes, within these limits.
-	bytesPerSlot = 1024
+	bytesPerSlot = 4096
 	minSlotCount = 16
 	maxSlotCount = 2048
 	// writebackBytes is the unsynced size from which writeback to the device starts.
