@@ -52,7 +52,7 @@ func newPayCommand() *cobra.Command {
 	command.Long = command.Short + ".\nAll rows and the funds are checked first. After any interruption, repeat the command with the same --out:\n" +
 		"the file RESULTS.csv" + journalSuffix + " holds the signed transfers. A record in --state-dir makes the command refuse\n" +
 		"another --out for unfinished payments, an outdated copy of that file, and a second payment of one CSV file without --repeat.\n" +
-		"A rerun without --threshold keeps that of the last run.\n" +
+		"A rerun without --threshold uses at least that of the last signed transfer.\n" +
 		"The exit status is 0 if every row moved funds, 3 if all are final but some have another outcome, and otherwise 1."
 	current.addThresholdFlag()
 	current.addTrustFlags()

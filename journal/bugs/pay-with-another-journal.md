@@ -4,7 +4,7 @@
 - **Symptom.** After an interruption, a second `--out` paid every row again. A journal from a backup paid the rows that were signed after that backup.
 - **Cause.** The journal beside `--out` was the only record of the payments.
 - **Fix.** A registry in the user's configuration directory lists the journals of each key and list of rows, with the length and checksum of each at its last new transfer. It is written before those transfers are sent.
-  `pay` refuses another journal while one is unfinished, a journal that lacks that prefix, and a finished CSV file without `--repeat`. The same rows in a file of another name are a new payroll once the first has finished.
+  `pay` refuses another journal while one with the same rows or CSV path is unfinished, a journal that lacks that prefix, and a finished CSV file without `--repeat`. The same rows in a file of another name are a new payroll once the first has finished.
 - **Cost.** One more atomic file write per 2,048 rows. A program that pays one file repeatedly needs `--repeat`, and one without a writable home directory needs `--state-dir`.
 - **Tests.** `TestPayRecognizesItsPaymentsWithAnotherOut` and `TestPayRefusesAnOutdatedCopyOfItsJournal`.
 

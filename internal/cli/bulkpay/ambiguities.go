@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/bulrush-network/bulrush/client"
@@ -16,18 +17,18 @@ var ErrAmbiguousRows = errors.New("the CSV file has ambiguous rows")
 // ambiguityChecker collects the ambiguous rows of one file.
 type ambiguityChecker struct {
 	problems []error
-	// decimalProblems count unless the references are a column of numbers: all are numeric, and not all have two digits.
-	decimalProblems              []error
-	hasOtherText, hasOtherNumber bool
+	// decimalProblems count unless the references are a column of numbers: all are numeric, and one has over two digits or they count the rows.
+	decimalProblems                             []error
+	hasOtherText, hasLongNumber, hasOtherNumber bool
+	rowCount                                    int
 }
 
 func (c *ambiguityChecker) checkRow(cells *fileio.TableRow) {
 	reference := cells.Text
-	if reference == "" || strings.Trim(reference, "0123456789") != "" {
-		c.hasOtherText = true
-	} else if len(reference) != 2 {
-		c.hasOtherNumber = true
-	}
+	c.rowCount++
+	c.hasOtherText = c.hasOtherText || reference == "" || strings.Trim(reference, "0123456789") != ""
+	c.hasLongNumber = c.hasLongNumber || len(reference) > 2
+	c.hasOtherNumber = c.hasOtherNumber || reference != strconv.Itoa(c.rowCount)
 	if cells.MayHaveDecimals && len(c.decimalProblems) < maxErrorCount {
 		c.decimalProblems = append(c.decimalProblems, fmt.Errorf(
 			"line %d: %d,%s may be one amount with decimals; write amounts in whole units, or quote the reference", cells.Line, cells.Number, reference))
@@ -58,7 +59,7 @@ func describeAmbiguity(cells *fileio.TableRow) string {
 
 func (c *ambiguityChecker) joinErrors() error {
 	problems := c.problems
-	if c.hasOtherText || !c.hasOtherNumber {
+	if c.hasOtherText || (c.hasOtherNumber && !c.hasLongNumber) {
 		problems = slices.Concat(problems, c.decimalProblems)
 	}
 	if len(problems) == 0 {

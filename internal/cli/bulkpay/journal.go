@@ -142,7 +142,7 @@ func (j *journal) readRecords(identity journalIdentity) ([]record, error) {
 }
 
 func (i journalIdentity) checkRerun(rerun journalIdentity) error {
-	const advice = "to complete those payments"
+	const advice = "to complete those payments. Another --out with another file pays every row again"
 	switch {
 	case i.ChainID != rerun.ChainID:
 		return fmt.Errorf("it has transfers for chain %s, but this is chain %s; use the first chain %s", i.ChainID, rerun.ChainID, advice)

@@ -1,9 +1,13 @@
 package bulkpay
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -55,7 +59,7 @@ func openRegistry(config *Config, opened *journal) (_ *registry, err error) {
 	var idErr, journalErr, csvErr error
 	r.current.ID, idErr = opened.readID()
 	r.current.JournalPath, journalErr = filepath.Abs(config.JournalPath)
-	r.current.CSVPath, csvErr = filepath.Abs(config.CSVPath)
+	r.current.CSVPath, csvErr = resolveCSVPath(config.CSVPath)
 	if err := errors.Join(idErr, journalErr, csvErr); err != nil {
 		return nil, err
 	}
@@ -72,6 +76,44 @@ func openRegistry(config *Config, opened *journal) (_ *registry, err error) {
 		return nil, errors.Join(fmt.Errorf("the record of these payments, %s: %w", r.path, err), r.lock.Close())
 	}
 	return r, nil
+}
+
+// resolveCSVPath returns the absolute path of a regular file without symbolic links. A pipe has no identity, so it gives the empty string.
+func resolveCSVPath(path string) (string, error) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return "", err
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(resolved)
+}
+
+// getPointerPath returns the file that names the registry of the last payments from the CSV file.
+func (r *registry) getPointerPath() string {
+	return filepath.Join(filepath.Dir(r.path), fmt.Sprintf("%x.csv-path", sha256.Sum256([]byte(r.current.CSVPath))))
+}
+
+// checkEarlierContent fails if the CSV file had other rows whose payments are unfinished.
+func (r *registry) checkEarlierContent() error {
+	name, err := fileio.ReadText(r.getPointerPath(), maxRegistryBytes)
+	if errors.Is(err, fs.ErrNotExist) || r.current.CSVPath == "" {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	earlier := registry{path: filepath.Join(filepath.Dir(r.path), filepath.Base(string(name))), content: registryFile{Version: registryVersion}}
+	if err := earlier.readFile(); err != nil {
+		return fmt.Errorf("the record of earlier payments, %s: %w", earlier.path, err)
+	}
+	for _, entry := range earlier.content.Journals {
+		if !entry.IsFinished && entry.CSVPath == r.current.CSVPath {
+			return fmt.Errorf("%s has changed since the journal %s began to pay it; restore the file, and repeat the command with that --out. %s",
+				entry.CSVPath, entry.JournalPath, earlier.describeLossAdvice())
+		}
+	}
+	return nil
 }
 
 func (r *registry) readFile() error {
@@ -131,10 +173,10 @@ func (r *registry) checkOtherJournals(isRepeated bool) error {
 				entry.JournalPath, entry.ChainID, r.describeLossAdvice())
 		}
 		if !isRepeated && entry.CSVPath == r.current.CSVPath && entry.ChainID == r.current.ChainID {
-			return fmt.Errorf("the journal %s has already paid the same rows of %s; pass --repeat to pay them again", entry.JournalPath, entry.CSVPath)
+			return fmt.Errorf("the journal %s has already paid the same rows of %s; pass --repeat to pay them again", entry.JournalPath, cmp.Or(entry.CSVPath, "a pipe"))
 		}
 	}
-	return nil
+	return r.checkEarlierContent()
 }
 
 // recordJournal durably stores the committed state of the journal, which is not empty.
@@ -147,6 +189,12 @@ func (r *registry) recordJournal() (err error) {
 		r.content.Journals[index] = r.current
 	} else {
 		r.content.Journals = append(r.content.Journals, r.current)
+		if err := fileio.WriteAtomically(r.getPointerPath(), func(writer io.Writer) error {
+			_, err := io.WriteString(writer, filepath.Base(r.path))
+			return err
+		}); err != nil {
+			return err
+		}
 	}
 	return fileio.WriteJSON(r.path, r.content)
 }

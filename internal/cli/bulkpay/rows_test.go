@@ -97,6 +97,7 @@ func TestAmbiguousRowsAreReported(t *testing.T) {
 		"@,5,4.00282E+15": "rounded number", `@,5,"4,00282E+15"`: "rounded number", "@,5,1E+15": "rounded number",
 		"@,5,#N/A": "formula error", "@,5,#REF!": "formula error", "@,5,#DIV/0!": "formula error", "@,5,#¡VALOR!": "formula error", "@,5,Err:502": "formula error",
 		"@,5,'=1+1": `escapes "=1+1"`, "@,5,'-17": `escapes "-17"`, `@,5,a\\b`: `escapes "a\\b"`, `@,5,a\u200cb`: "escapes",
+		"@,2500,50\n@,1200,5": "line 3", "@,2500,5": "2500,5 may", "@,2500,50 EUR": "2500,50 EUR may", "@,5,4.00282e+15": "rounded number",
 		"@,2500,50": "2500,50 may be one amount", "@,2500,50\n@,1800,75": "line 3: 1800,75", "@,2500,5\n@,1800,": "2500,5 may", "@,7,INV\n@,2500,50": "line 3",
 	} {
 		parsed, err := readText("address,amount,reference\n" + rows + "\n")
@@ -105,7 +106,7 @@ func TestAmbiguousRowsAreReported(t *testing.T) {
 		}
 	}
 	for _, rows := range []string{
-		`@,2500,"50"`, "@,2500, 50", "@,2500,9\n@,2500,10", "@,2500,50\n@,2500,1234", "@,5,#1234", "@,5,#INV", "@,5,4E12", "@,5,O'Brien", "@,5,'tis", `@,5,a\c`, "@,5,=1+1",
+		`@,2500,"50"`, "@,2500, 50", "@,2500,1\n@,2500,2", "@,2500,50\n@,2500,1234", "@,5,#1234", "@,5,#INV", "@,5,4E12", "@,5,O'Brien", "@,5,'tis", `@,5,a\c`, "@,5,=1+1",
 	} {
 		if _, err := readText("address,amount,reference\n" + rows + "\n"); err != nil {
 			t.Errorf("%q gave the error %v", rows, err)

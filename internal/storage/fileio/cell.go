@@ -8,7 +8,7 @@ import (
 )
 
 // damagedCellPattern matches a number in a spreadsheet's scientific notation, a formula error in any language, and a column that was too narrow.
-var damagedCellPattern = regexp.MustCompile(`^(-?[0-9]([.,][0-9]+)?E[+-][0-9]{2,3}|#(N/[ABD]|NV|Н/Д|[¡¿]?[\p{Lu}/0_.]+[!?]|##+)|Err:[0-9]{3})$`)
+var damagedCellPattern = regexp.MustCompile(`^(-?[0-9]([.,][0-9]+)?[Ee][+-][0-9]{2,3}|#(N/[ABD]|NV|Н/Д|[¡¿]?[\p{Lu}/0_.]+[!?]|##+)|Err:[0-9]{3})$`)
 
 // IsDamagedCell reports whether text is what a spreadsheet saves instead of a long number or the result of a failed formula.
 func IsDamagedCell(text string) bool { return damagedCellPattern.MatchString(text) }

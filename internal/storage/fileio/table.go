@@ -27,7 +27,7 @@ var addressPattern = regexp.MustCompile(`[0-9A-Fa-f]{64}|(?i:br[0-9a-z]{59})`)
 // digitGroupPattern matches what follows the first comma of 6,000, 1,000.00 and 1,00,000.
 var digitGroupPattern = regexp.MustCompile(`^([0-9]{2},)*[0-9]{3}([^0-9-]|$)`)
 
-var decimalsPattern = regexp.MustCompile(`^[0-9]{1,2}$`)
+var decimalsPattern = regexp.MustCompile(`^[0-9]{1,2}( ?([A-Z]{3}|\p{Sc}))?$`)
 
 var errLongRow = fmt.Errorf("a row is longer than %d bytes, or a quote is not closed", MaxPrefixSize)
 
@@ -73,7 +73,7 @@ type TableRow struct {
 	Line          int
 	Address, Text string
 	Number        uint64
-	// MayHaveDecimals is set if Text has one or two digits, and only a comma separates them from Number, as in 2500,50.
+	// MayHaveDecimals is set if Text has one or two digits and at most a currency, and only a comma separates them from Number, as in 2500,50.
 	MayHaveDecimals bool
 	header, cells   []string
 }
