@@ -160,6 +160,12 @@ func (w *workspace) extractRecording(path string) (recorded recording) {
 	// keygen prints an address without the chain's prefix, and up to 2bb55a1 in hex.
 	network, err := genesis.Load(w.getPath(recordedChain + "/" + genesis.FileName))
 	testutil.RequireNoError(w.t, err)
+	// A recording is a disk image, which an earlier run on this host would reveal.
+	markerPaths, err := filepath.Glob(fmt.Sprintf("/dev/shm/bulrush-%d/%s-*", os.Geteuid(), network.ChainID))
+	testutil.RequireNoError(w.t, err)
+	for _, markerPath := range markerPaths {
+		testutil.RequireNoError(w.t, os.RemoveAll(markerPath))
+	}
 	for _, printed := range append(recorded.Payers, recorded.Payee) {
 		address, _, err := types.ParseAddressOrHex(network.ChainID, printed)
 		testutil.RequireNoError(w.t, err)
