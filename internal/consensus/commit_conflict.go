@@ -39,5 +39,20 @@ func (c *Core) DescribeCommitConflict() string {
 	if commit, isKnown := c.commits[block]; isKnown {
 		description += fmt.Sprintf(", and this node has %s", commit.ComputeHash())
 	}
-	return description
+	return description + "; upgrade and restart the validators, and remove data/ledger where a result then still differs"
+}
+
+// SumSignerWeight returns the weight of the validators, other than equivocators, with a unit that names one of commits.
+func (c *Core) SumSignerWeight(commits []chain.Commit) (weight chain.Weight) {
+	isListed := map[chain.Hash]bool{}
+	for index := range commits {
+		isListed[commits[index].ComputeHash()] = true
+	}
+	namesCommit := func(unit *dag.Unit) bool { return isListed[unit.Body.CommitHash] }
+	for index, validatorWeight := range c.validators.Weights {
+		if validator := chain.ValidatorIndex(index); !c.graph.IsFaulty(validator) && slices.ContainsFunc(c.graph.GetChain(validator), namesCommit) {
+			weight += validatorWeight
+		}
+	}
+	return weight
 }

@@ -143,7 +143,7 @@ func (r *Replica) resumeCore() {
 		r.startCatchUp(r.checkpoint)
 		return
 	}
-	if !r.allowsRounds() {
+	if !r.allowsRounds() || !r.settleAmbiguousBlocks() {
 		return
 	}
 	// The blocks that catch-up appended are in no log record.
@@ -337,6 +337,7 @@ func (r *Replica) startCatchUp(target *chain.Checkpoint) {
 	if !r.catchUp.IsActive() {
 		r.counters.CatchUps++
 	}
+	r.discardAmbiguousBlocks(target)
 	r.restoreCheckpoint()
 	r.isRunning, r.inbox, r.eraChange.target = false, nil, target
 	clear(r.eraChange.futureMessages)

@@ -23,7 +23,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 	"github.com/bulrush-network/bulrush/internal/replica/catchup"
-	"github.com/bulrush-network/bulrush/internal/replica/executor"
 	"github.com/bulrush-network/bulrush/internal/replica/freshness"
 	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage"
@@ -139,6 +138,7 @@ type Replica struct {
 	participation       participationState
 	inventories         inventoryState
 	eraChange           eraState
+	ambiguity           ambiguityState
 	exchange            epochExchange
 	changes             changePool
 	payloads            payloadState
@@ -198,7 +198,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
-	if err := executor.New(config.Application, config.Store).FinishReplay(r.finalHeights[1]); err != nil {
+	if err := r.replaySignedBlocks(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	if !r.isValidator {

@@ -229,7 +229,7 @@ func (r *Replica) recoverExecution() {
 		if block.Height > r.finalHeights[1] && payload.HasAmbiguousVerdict(block.Header.Rules) {
 			return
 		}
-		if _, err := executor.New(r.config.Application, r.config.Store).ExecuteBlock(block.Header, payload, nil); err != nil {
+		if _, err := r.getExecutor().ExecuteBlock(block.Header, payload, nil); err != nil {
 			r.recordFailure(fmt.Errorf("execute block %d: %w", block.Height, err))
 		}
 		r.releasePayloads(block.Height)

@@ -12,5 +12,6 @@
   - [Blocks that earlier builds may have voided](../decisions/ambiguous-verdicts.md) follow their certified commit, or are executed again.
   - In a stall, the status and the log give the differing commit hashes with their weights.
 - **Cost.** A valid batch costs the same. On one core with IFMA, a batch with one wrong signature takes 0.5 ms instead of 0.13 at 16 signatures, 2.1 instead of 0.8 at 256, and 19 instead of 9 to 12 at 4,096 (`BenchmarkRejection`, on a busy machine).
-- **Tests.** `TestStructuredBatchesMatchTheReference`, `TestOnlyASingleCheckRejects`, `TestChainThatAVerdictHasSplitResumesAfterARestart`, `TestBlockThatAQuorumExecutedAsVoidReplays`
+- **Tests.** `TestStructuredBatchesMatchTheReference`, `TestOnlyASingleCheckRejects`, `TestChainThatAVerdictHasSplitResumesAfterARestart`, `TestBlockThatAQuorumExecutedAsVoidReplays`,
+  `TestVoidResultThatMayBeCertifiedSurvivesARestart`, `TestValidatorTakesACertifiedVoidResultWithinItsEra`
   and `TestCertifiedCommitDecidesOnlyABlockWithTheNegativeBasePoint`. The differential tests call the batch equations directly, because the confirmation would hide a wrong rejection.

@@ -16,14 +16,20 @@ Up to ec101492, a block with a transfer from the [key -B](../bugs/negative-base-
 | Keep every stored result | Serves 1, but a split never ends. |
 | Execute every block above the certificate file again | Serves 2. After a kill, the certificate of a reported void block can be only in the log. In the simulator, all four validators then retracted it. In case 3, the node halts again at every start, even without its ledger. |
 | Let a certified commit void any block | Not needed, and it would hide a quorum's error in rules version 3. |
-| **Stop the replay at such a block, and decide it once the log is open** | Chosen. |
+| Execute a block again unless the node's own log shows a quorum | Built first (eb6750b4), and wrong. An independent test let a paused validator complete a void certificate while five of seven were stopped. Those five then certified another result, which retracted final blocks. In the other order of starts they halted. |
+| Let each side switch once over a third has signed the other result | Not built. In a tie, both sides can switch at once, which gives two certificates. |
+| **Keep a signed result until it can have no quorum, or a certificate replaces it** | Chosen. |
 
-A block is *ambiguous* if its rules version is 1 or 2 and it has a transfer from -B. A certified commit without outcomes makes it void.
-The replay keeps its stored result if the store has a certificate at or above it, or if the log shows that a quorum signed the node's commit hash. Otherwise the node deletes it and its successors, none of which it has reported.
-Catch-up then brings the certified commit, or consensus executes the block as valid.
+A block is *ambiguous* if its rules version is 1 or 2 and it has a transfer from -B. A certified commit without outcomes makes it void. The replay stops before an uncertified one, and the replica decides:
+
+1. If the log shows that a quorum signed the node's commit hash, the stored result stays.
+2. If the era has ended, catch-up brings the certified commits. Otherwise the validator first asks its peers for them, up to eight times. Catch-up executes no ambiguous block without a proven commit.
+3. A stored void result is replaced only if a third of the weight has signed the commits that follow from a valid one, which the node speculates. The void result can then have had no quorum. A valid result changes only through a certificate.
 
 ## What remains
 
-- A ledger that became durable above the wrong result, at a snapshot height, must be removed by hand. The status or the error names that.
-- While a quorum runs an earlier build, it can void a block that an upgraded validator executes as valid. That validator halts, and catches up after a restart in a later era. Rules version 3 ends this.
+- While under a third has signed the valid result and no quorum the void one, the absent validators decide. If they never return, the chain needs an export. `TestKnownIssueSplitWithAnAbsentValidatorWaitsForIt` shows it.
+- Hostile validators that sign both results count toward the third of rule 3. No rule can resolve a tie without that risk.
+- The rules apply at a start. A validator that learns of the deciding signatures or certificate later needs one more restart.
+- A ledger that became durable above the wrong result, at a snapshot height, must be removed by hand. The status names that.
 - In a split, each half attests its own commit hash. With two validators of four, that gives proofs of 16%, below the weight that computed a wrong result.

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -277,7 +278,9 @@ func (c *Client) executeBlocks() error {
 		if block == nil {
 			return nil
 		}
-		if err := c.executeBlock(block, encoded); err != nil {
+		if err := c.executeBlock(block, encoded); errors.Is(err, errCommitNeeded) {
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("execute block %d: %w", block.Height, err)
 		}
 		size += recordOverhead + len(encoded)
@@ -285,6 +288,22 @@ func (c *Client) executeBlocks() error {
 	}
 	c.scheduleAdvance(c.now)
 	return nil
+}
+
+// errCommitNeeded reports a held block whose verdict is ambiguous, and whose certified commit no peer has sent yet.
+var errCommitNeeded = errors.New("the block needs its certified commit")
+
+// findHeldCommit returns the commit of the next block, which has height, if the store's files prove it.
+func (c *Client) findHeldCommit(height chain.Height) (commit chain.Commit, isProven bool) {
+	store := c.config.Store
+	if store.HasBlock(height) {
+		commit, err := store.ReadCommit(height)
+		return commit, err == nil && store.IsStoredBlockCertified(height)
+	}
+	if record := store.ReadPendingRecord(); record != nil {
+		return record.Commit, true
+	}
+	return chain.Commit{}, false
 }
 
 func (c *Client) executeBlock(block *chain.Block, encoded []byte) error {
@@ -297,6 +316,13 @@ func (c *Client) executeBlock(block *chain.Block, encoded []byte) error {
 	}
 	queued := c.findQueued(block.Height)
 	if queued == nil {
+		if payload.HasAmbiguousVerdict(block.Rules) {
+			commit, isProven := c.findHeldCommit(block.Height)
+			if !isProven {
+				return errCommitNeeded
+			}
+			payload.AdoptCommit(&commit)
+		}
 		// The peers may lack the height of the open poll.
 		c.cancelRequests(queryCommits)
 		_, err := c.executor.ExecuteBlock(block, payload, nil)

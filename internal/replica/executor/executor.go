@@ -27,7 +27,7 @@ func New(state application.Executor, store *blockstore.Store) Executor {
 }
 
 // OpenStore opens the block store and executes the stored blocks that state lacks. It stops before
-// an uncertified one with an ambiguous verdict, which FinishReplay decides.
+// an uncertified one with an ambiguous verdict, which ReplaySignedBlocks or ReplayUncertifiedBlocks decides.
 func OpenStore(state application.Executor, config blockstore.Config) (*blockstore.Store, error) {
 	config.State = state
 	store, err := blockstore.Open(config)
@@ -42,20 +42,6 @@ func OpenStore(state application.Executor, config blockstore.Config) (*blockstor
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
-}
-
-// FinishReplay continues the replay of OpenStore. signedHeight is the highest block for which the log shows that a
-// quorum has signed this node's commit hash. A stored block with an ambiguous verdict keeps its result up to that
-// height. A higher one is deleted with its successors, so that catch-up or consensus executes it again.
-func (e Executor) FinishReplay(signedHeight chain.Height) error {
-	hasNextBlock := func() bool { return e.store.HasBlock(e.store.GetLastCommit().Height + 1) }
-	if !hasNextBlock() {
-		return nil
-	}
-	if err := e.replayBlocks(signedHeight); err != nil || !hasNextBlock() {
-		return err
-	}
-	return e.store.DeleteUnexecutedBlocks()
 }
 
 // replayBlocks executes the stored blocks that follow the last commit, up to the first missing one, or the first

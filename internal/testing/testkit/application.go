@@ -221,7 +221,7 @@ func (a *Application) Execute(block *chain.Block, payload application.Payload) (
 	if block.IsLastOfEra() {
 		a.checkpointSnapshotHeight = commit.SnapshotHeight
 	}
-	if len(a.speculated) != 0 && a.speculated[0].commit.BlockID == block.ID {
+	if len(a.speculated) != 0 && a.speculated[0].commit == commit {
 		a.speculated = a.speculated[1:]
 	} else {
 		a.speculated = nil
