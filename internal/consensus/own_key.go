@@ -107,6 +107,15 @@ func (c *Core) RequestUnitsFrom(peer chain.ValidatorIndex) {
 // those of equivocators. A lost own unit may have cited them, and may be part of a summit.
 func (c *Core) RequireCitationOfDAG() { c.requiredUnitCounts = c.CountUnitsByCreator() }
 
+// AwaitsCitationOfDAG reports whether RequireCitationOfDAG was called, and no own unit has met that requirement yet.
+func (c *Core) AwaitsCitationOfDAG() bool {
+	if c.requiredUnitCounts == nil {
+		return false
+	}
+	latest := c.GetDAG().GetLatest(c.config.Self)
+	return latest == nil || !c.citesRequiredUnits(c.GetDAG().GetExactPanorama(latest))
+}
+
 func (c *Core) citesRequiredUnits(panorama *dag.Panorama) bool {
 	if c.requiredUnitCounts == nil {
 		return true

@@ -72,7 +72,10 @@ func ExportAccounts(homeDirectory, outputPath string, isDraft bool) (summary gen
 		Height: commit.Height, CommitHash: commit.ComputeHash(), Accounts: accounts, IsDraft: isDraft,
 	}
 	if !isDraft {
-		summary.Retirement = genesis.Retirement{ChainID: chainID, Key: opened.Key.GetPublicKey(), Era: end.Era, Weight: end.Weight, TotalWeight: end.TotalWeight}
+		summary.Retirement = genesis.Retirement{
+			ChainID: chainID, Key: opened.Key.GetPublicKey(), Era: end.Era, Weight: end.Weight, TotalWeight: end.TotalWeight,
+			PreviousWeight: end.PreviousWeight, PreviousTotalWeight: end.PreviousTotalWeight,
+		}
 		summary.LeaseEra, summary.FinalHeight = end.LeaseEra, exported.store.GetLastCommit().Height
 		summary.SetAncestors(exported.listAncestors())
 	}
@@ -123,7 +126,8 @@ func recoverFinalBlocks(state *chainState, logger *slog.Logger, isDraft bool) (e
 // checkRecoveredHeight fails if the log or the epochs show a final block above the last commit of store, or if that commit is unproven.
 func checkRecoveredHeight(recovered *replica.Replica, store *blockstore.Store) error {
 	switch executedHeight := store.GetLastCommit().Height; {
-	case executedHeight < recovered.GetLoggedFinalHeight():
+	// The next case has the remedy for a later certificate.
+	case executedHeight < recovered.GetLoggedFinalHeight() && recovered.GetCheckpointHeight() <= recovered.GetLoggedFinalHeight():
 		return fmt.Errorf("the node had finalized height %d, but its accounts and blocks now end at height %d; "+
 			"export from another node, or run `bulrush discard-signing-state` first to omit those final blocks",
 			recovered.GetLoggedFinalHeight(), executedHeight)

@@ -117,3 +117,19 @@ func TestMovedHomeExportsItsWeightOnlyAfterTheConfirmation(t *testing.T) {
 		t.Errorf("the export has weight %d and error %v, expected weight 1", summary.Retirement.Weight, err)
 	}
 }
+
+// Such a home cannot be told from a backup that was taken before the first start.
+func TestHomeThatHasNeverSignedExportsNoWeight(t *testing.T) {
+	t.Parallel()
+	for _, isStarted := range []bool{false, true} {
+		subject := createNodes(t, 2)[0]
+		if isStarted {
+			stopNode := subject.startNode(t)
+			subject.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "start-up query")
+			stopNode()
+		}
+		if summary, _, err := subject.exportAndRetire(t); err != nil || summary.Retirement.Weight != 0 {
+			t.Errorf("isStarted is %t: the export has weight %d and error %v, expected neither", isStarted, summary.Retirement.Weight, err)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
@@ -18,8 +17,10 @@ type ChainEnd struct {
 	// Era is that of the block after them. LeaseEra is the first era with the validators and leases of Era.
 	Era, LeaseEra chain.Era
 	// Weight, of TotalWeight, is in no proof of any other block, as long as the home signs nothing more and no
-	// lease moves after LeaseEra. It is 0 unless the home owns its key's lease, and TotalWeight after a halt.
+	// lease moves after LeaseEra. It is 0 unless the home owns its key's lease and logs its last vote, and TotalWeight after a halt.
 	Weight, TotalWeight chain.Weight
+	// PreviousWeight and PreviousTotalWeight are those of the era before Era. They are set if the last block ends an epoch without a certificate.
+	PreviousWeight, PreviousTotalWeight chain.Weight
 	// HasLostHeights is set if the node has lost data, and has neither caught up nor regained its signing state.
 	HasLostHeights bool
 }
@@ -51,7 +52,7 @@ func (r *Replica) FindChainEnd() (*ChainEnd, error) {
 		return nil, fmt.Errorf("%w: block %d ends epoch %d, but the home lacks the next one", chain.ErrLaterEpoch, start.Commit.Height, network.Epoch)
 	}
 	if r.ownsLeaseIn(start.Leases) {
-		if !r.isBanned() {
+		if !r.isBanned() && r.logsLastVote(start) {
 			end.Weight = r.validators.Weights[r.self]
 		}
 		if err := r.addSupportedBlocks(end); err != nil {
@@ -80,6 +81,16 @@ func (r *Replica) ownsLeaseIn(leases []chain.Lease) bool {
 	}
 	home := r.signing.GetHome()
 	return home.OwnsLease(&leases[r.self])
+}
+
+// logsLastVote reports whether the latest own unit in the log supports all that the key has supported in the era of start.
+// Two kinds of home own a lease without that evidence, until they pass a start-up query and sign a unit:
+// a rebuilt one, whose last units may have reached no surviving peer, and a first home, which may be a backup from before the first start.
+func (r *Replica) logsLastVote(start *chain.EraStart) bool {
+	if r.era == start.Era && r.core.AwaitsCitationOfDAG() {
+		return false
+	}
+	return !start.Leases[r.self].IsWildcard() || r.highestHeaders[r.self] != nil || r.core.GetDAG().GetLatest(r.self) != nil
 }
 
 func (r *Replica) addSupportedBlocks(end *ChainEnd) error {
@@ -135,16 +146,14 @@ func (r *Replica) enterUncertifiedEra(end *ChainEnd, last *chain.Block) {
 	}
 	end.Era, end.LeaseEra = end.Era+1, max(end.LeaseEra, findLatestGrantEra(last.NextLeases))
 	if last.IsLastOfEpoch() {
-		end.LeaseEra = end.Era
+		end.LeaseEra, end.PreviousWeight, end.PreviousTotalWeight = end.Era, end.Weight, end.TotalWeight
 	}
 	// Before rules version 2, a block has no leases.
 	keepsLease := len(last.NextLeases) == 0 || r.ownsLeaseIn(last.NextLeases)
 	if end.Weight == 0 || !keepsLease || last.IsLastOfEpoch() != (next != r.config.Network) || !next.KeepsKey(r.config.Network, r.self) {
 		end.Weight = 0
 	} else {
-		high, low := bits.Mul64(uint64(end.Weight), uint64(next.Validators.TotalWeight))
-		scaledWeight, _ := bits.Div64(high, low, uint64(end.TotalWeight))
-		end.Weight = min(next.Validators.Weights[r.self], chain.Weight(scaledWeight))
+		end.Weight = next.Validators.Weights[r.self]
 	}
 	end.TotalWeight = next.Validators.TotalWeight
 }

@@ -21,7 +21,10 @@ Those homes are retired, so the same third also keeps every later block from a q
 An exported block that was never final does no harm: it extends all final ones, so the new chain is a continuation that the old one could have had. No node proves it, so the seal has the outcomes of the last blocks, under the commit hash in the genesis.
 
 **Standbys.** Only the home that owns a key's lease counts. An export states its era, and the chosen one the last era in which a lease or the set changed; an export from before that does not count.
-A stalled chain moves no lease, so standbys and copies stay silent. If the last block ends its era without a certificate, a lost node may hold one, so a home counts with the lower of its shares in both eras.
+A stalled chain moves no lease, so standbys and copies stay silent. If the last block ends its era without a certificate, a lost node may hold one, so the third is needed in both eras. An export states both weights: one weight scaled to the lower share was rounded to 0 after a removal.
+
+**Homes without their last vote.** The argument reads a validator's support from its own latest unit. A rebuilt home may lack that unit, and a first home that never signed may be a backup. Both have weight 0 until they sign.
+Exporting the support of the whole rebuilt DAG would also be correct, but gains nothing: a rebuild needs over a third of intact homes, and those can export.
 
 **Limits.**
 

@@ -10,25 +10,29 @@ import (
 )
 
 const (
-	retirementFormat = " key=%x era=%d weight=%d total_weight=%d lease_era=%d final_height=%d ancestors=%s"
+	retirementFormat = " key=%x era=%d weight=%d total_weight=%d previous_weight=%d previous_total_weight=%d lease_era=%d final_height=%d ancestors=%s"
 	// An export names up to maxAncestorCount commits by the first ancestorPrefixSize bytes of their hashes.
 	maxAncestorCount, ancestorPrefixSize = 64, 8
 	noAncestors                          = "none"
 )
 
 // Retirement states that Weight, of TotalWeight, is in no proof of a block beyond an export, as long as
-// the leases of Era last. Its Weight is 0 unless the exported home owns its key's lease, and TotalWeight after a halt.
+// the leases of Era last. Its Weight is 0 unless the exported home owns its key's lease and logs its last vote, and TotalWeight after a halt.
 type Retirement struct {
 	ChainID     chain.Hash      `json:"chain_id"`
 	Key         chain.PublicKey `json:"key"`
 	Era         chain.Era       `json:"era"`
 	Weight      chain.Weight    `json:"weight"`
 	TotalWeight chain.Weight    `json:"total_weight"`
+	// PreviousWeight and PreviousTotalWeight are those of the era before Era. They are set
+	// if the last block ends an epoch without a certificate, so that either set of validators can continue.
+	PreviousWeight      chain.Weight `json:"previous_weight,omitempty"`
+	PreviousTotalWeight chain.Weight `json:"previous_total_weight,omitempty"`
 }
 
 func (r Retirement) appendEncoding(buffer []byte) []byte {
 	buffer = append(append(buffer, r.ChainID[:]...), r.Key[:]...)
-	for _, value := range []uint64{uint64(r.Era), uint64(r.Weight), uint64(r.TotalWeight)} {
+	for _, value := range []uint64{uint64(r.Era), uint64(r.Weight), uint64(r.TotalWeight), uint64(r.PreviousWeight), uint64(r.PreviousTotalWeight)} {
 		buffer = binary.BigEndian.AppendUint64(buffer, value)
 	}
 	return buffer
@@ -89,31 +93,64 @@ func (e *Export) CheckRetiredWeight(others []OwnExport) (weight, totalWeight cha
 	}
 	totalWeight = e.Retirement.TotalWeight
 	weights, causes := map[chain.PublicKey]chain.Weight{}, ""
-	for _, own := range append([]OwnExport{e.GetOwnExport("the export")}, others...) {
+	exports := append([]OwnExport{e.GetOwnExport("the export")}, others...)
+	for _, own := range exports {
 		var cause string
 		switch retirement := own.Retirement; {
 		case retirement == Retirement{}:
 			cause = "an earlier release wrote it; export that home again"
+		case retirement.Weight == 0 && retirement.PreviousWeight != 0:
+			cause = fmt.Sprintf("its key or lease ends with block %d", own.Commit.Height)
 		case retirement.Weight == 0:
-			cause = "its home has no signing lease"
+			cause = "its home has no signing lease, or has signed nothing since its `init` or rebuild"
 		case retirement.Era < e.LeaseEra || retirement.TotalWeight != totalWeight:
 			cause = fmt.Sprintf("it is of era %d, and leases or validators changed in era %d; let that home catch up, and export it again", retirement.Era, e.LeaseEra)
 		case !e.coversCommit(own.Commit):
 			cause = fmt.Sprintf("its block %d is on another branch", own.Commit.Height)
 		default:
-			weights[retirement.Key] = max(weights[retirement.Key], min(retirement.Weight, totalWeight))
+			weights[retirement.Key] = max(weights[retirement.Key], retirement.Weight)
 			continue
 		}
 		causes += fmt.Sprintf("\n%s does not count: %s", own.Name, cause)
 	}
+	if weight, err = e.sumRetiredWeight(weights, totalWeight, causes); err == nil {
+		err = e.checkPreviousWeight(exports)
+	}
+	return weight, totalWeight, err
+}
+
+// checkPreviousWeight fails if the validators before an uncertified change can have finalized another block in place of it.
+func (e *Export) checkPreviousWeight(exports []OwnExport) error {
+	totalWeight, weights := e.Retirement.PreviousTotalWeight, map[chain.PublicKey]chain.Weight{}
+	if totalWeight == 0 {
+		return nil
+	}
+	for _, own := range exports {
+		switch retirement := own.Retirement; {
+		case !e.coversCommit(own.Commit):
+		case retirement.Era == e.Retirement.Era && retirement.PreviousTotalWeight == 0:
+			// That home holds the certificate.
+			return nil
+		case retirement.Era == e.Retirement.Era:
+			weights[retirement.Key] = max(weights[retirement.Key], retirement.PreviousWeight)
+		case retirement.Era+1 == e.Retirement.Era && retirement.TotalWeight == totalWeight:
+			weights[retirement.Key] = max(weights[retirement.Key], retirement.Weight)
+		}
+	}
+	_, err := e.sumRetiredWeight(weights, totalWeight, "\nThat block changes the validators and has no certificate, so the weights before the change count too")
+	return err
+}
+
+// sumRetiredWeight returns the sum of weights, and an error that ends with causes if it is under a third of totalWeight.
+func (e *Export) sumRetiredWeight(weights map[chain.PublicKey]chain.Weight, totalWeight chain.Weight, causes string) (weight chain.Weight, err error) {
 	for _, keyWeight := range weights {
-		weight = min(weight+keyWeight, totalWeight)
+		weight = min(weight+min(keyWeight, totalWeight), totalWeight)
 	}
 	if weight == 0 || 3*weight < totalWeight {
 		err = fmt.Errorf("validators of weight %d of %d have exported, expected at least a third, so the others may finalize blocks above height %d%s",
 			weight, totalWeight, e.Height, causes)
 	}
-	return weight, totalWeight, err
+	return weight, err
 }
 
 func (e *Export) formatRetirement() string {
@@ -121,20 +158,22 @@ func (e *Export) formatRetirement() string {
 	if ancestors == "" {
 		ancestors = noAncestors
 	}
-	return fmt.Sprintf(retirementFormat, retirement.Key[:], retirement.Era, retirement.Weight, retirement.TotalWeight, e.LeaseEra, e.FinalHeight, ancestors)
+	return fmt.Sprintf(retirementFormat, retirement.Key[:], retirement.Era, retirement.Weight, retirement.TotalWeight,
+		retirement.PreviousWeight, retirement.PreviousTotalWeight, e.LeaseEra, e.FinalHeight, ancestors)
 }
 
 // parseRetirement reads the result of formatRetirement at the start of text.
 func (e *Export) parseRetirement(text string) error {
 	var key []byte
 	retirement := &e.Retirement
-	_, err := fmt.Sscanf(text, retirementFormat, &key, &retirement.Era, &retirement.Weight, &retirement.TotalWeight, &e.LeaseEra, &e.FinalHeight, &e.Ancestors)
+	_, err := fmt.Sscanf(text, retirementFormat, &key, &retirement.Era, &retirement.Weight, &retirement.TotalWeight,
+		&retirement.PreviousWeight, &retirement.PreviousTotalWeight, &e.LeaseEra, &e.FinalHeight, &e.Ancestors)
 	if retirement.ChainID = e.ChainID; e.Ancestors == noAncestors {
 		e.Ancestors = ""
 	}
 	copy(retirement.Key[:], key)
-	if err == nil && retirement.TotalWeight > chain.MaxTotalWeight {
-		err = fmt.Errorf("total_weight is %d, expected at most %d", retirement.TotalWeight, chain.MaxTotalWeight)
+	if totalWeight := max(retirement.TotalWeight, retirement.PreviousTotalWeight); err == nil && totalWeight > chain.MaxTotalWeight {
+		err = fmt.Errorf("total_weight is %d, expected at most %d", totalWeight, chain.MaxTotalWeight)
 	}
 	return err
 }

@@ -41,6 +41,44 @@ func TestExportNeedsAThirdOfTheWeightOnItsBranch(t *testing.T) {
 	testutil.CheckErrorContains(t, export.CheckOwnExport(foreign), "but the export is of chain")
 }
 
+// The last block removes the fourth of four validators, and has no certificate.
+func TestExportOfAnUncertifiedChangeNeedsAThirdOfBothSets(t *testing.T) {
+	export, _ := writeTestExport(t)
+	export.LeaseEra = export.Retirement.Era
+	export.Retirement.TotalWeight, export.Retirement.PreviousWeight, export.Retirement.PreviousTotalWeight = 3, 1, 4
+	if parsed, err := findExport(export.formatLine()); err != nil || *parsed != *export {
+		t.Fatalf("parsed %+v with error %v, expected %+v", parsed, err, export)
+	}
+	moveToPreviousEra := func(own *OwnExport, eraCount chain.Era, commit ExportedCommit) {
+		own.Commit, own.Retirement = commit, Retirement{ChainID: export.ChainID, Key: own.Retirement.Key, Era: export.LeaseEra - eraCount, Weight: 1, TotalWeight: 4}
+	}
+	for _, testCase := range []struct {
+		edit          func(*OwnExport)
+		expectedError string
+	}{
+		{func(*OwnExport) {}, ""},
+		{func(own *OwnExport) { own.Retirement.Weight = 0 }, ""},
+		{func(own *OwnExport) { own.Retirement.PreviousWeight, own.Retirement.PreviousTotalWeight = 0, 0 }, ""},
+		{func(own *OwnExport) { moveToPreviousEra(own, 1, ExportedCommit{4937, chain.Hash{37}}) }, ""},
+		{func(own *OwnExport) { moveToPreviousEra(own, 1, ExportedCommit{4937, chain.Hash{7}}) }, "weight 1 of 4"},
+		{func(own *OwnExport) { moveToPreviousEra(own, 2, ExportedCommit{4900, chain.Hash{7}}) }, "weight 1 of 4"},
+		{func(own *OwnExport) { own.Retirement.Key = export.Retirement.Key }, "weight 1 of 4"},
+		{func(own *OwnExport) { own.Retirement = Retirement{} }, "weight 1 of 4"},
+	} {
+		own := export.GetOwnExport("second")
+		own.Retirement.Key[0]++
+		testCase.edit(&own)
+		if _, _, err := export.CheckRetiredWeight([]OwnExport{own}); testCase.expectedError == "" {
+			testutil.RequireNoError(t, err)
+		} else {
+			testutil.CheckErrorContains(t, err, testCase.expectedError)
+		}
+	}
+	export.Retirement.TotalWeight, export.Retirement.PreviousTotalWeight = 4, 3
+	_, _, err := export.CheckRetiredWeight(nil)
+	testutil.CheckErrorContains(t, err, "weight 1 of 4")
+}
+
 const firstVersionLine = "# bulrush export version=1 chain=old chain_id=ab7a11524060734dccaaf9987c763fcb0af6fae76057b5d2269f43840b42e24b height=0" +
 	" commit_hash=bc0d87cbbed56894525d4cf0b6d890007f37c33eadd30499dfc45d0c2630ceeb accounts=1 supply=5000" +
 	" accounts_sha256=33fc540c3f65f574aa59e7569130db287f041ba4a7b295bf755cc3ee7065436f checksum=455ab9fa"

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -23,7 +24,10 @@ func (n *node) buildExport() *genesis.Export {
 	stored := n.store.GetLastCommit()
 	export := &genesis.Export{
 		Height: stored.Height, CommitHash: stored.BlockID, FinalHeight: stored.Height, LeaseEra: end.LeaseEra,
-		Retirement: genesis.Retirement{Key: chain.PublicKey{byte(n.key)}, Era: end.Era, Weight: end.Weight, TotalWeight: end.TotalWeight},
+		Retirement: genesis.Retirement{
+			Key: chain.PublicKey{byte(n.key)}, Era: end.Era, Weight: end.Weight, TotalWeight: end.TotalWeight,
+			PreviousWeight: end.PreviousWeight, PreviousTotalWeight: end.PreviousTotalWeight,
+		},
 	}
 	var ids []chain.Hash
 	for _, block := range end.Blocks {
@@ -121,5 +125,63 @@ func TestSurvivorsOfALostQuorumHaveAnAcceptedExport(t *testing.T) {
 			})
 		}
 		runChecked(t, scenario)
+	}
+}
+
+// Two of four validators lose their disks, and one is rebuilt. Its lost units may have finalized a block that its log does not support.
+func TestRebuiltHomeExportsItsWeightOnlyAfterItsNextUnit(t *testing.T) {
+	t.Parallel()
+	scenario, checkCount := newRebuildScenario(1, 4), 0
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		checkWeight := func(expectedWeight chain.Weight) {
+			checkCount++
+			if export := subject.buildExport(); export == nil || export.Retirement.Weight != expectedWeight {
+				t.Errorf("the export is %+v, expected the weight %d", export, expectedWeight)
+			}
+		}
+		r.runAt(firstGrantTime+time.Second, func() {
+			for _, lost := range r.nodes[:2] {
+				lost.destroyDisk()
+				lost.resumeNode()
+			}
+			subject.runRebuild(nil, func(err error) {
+				testutil.RequireNoError(t, err)
+				checkWeight(0)
+				graph := subject.replica.GetCore().GetDAG()
+				unitCount := len(graph.GetChain(0))
+				r.runWhen(func() bool { return len(graph.GetChain(0)) > unitCount }, func() { checkWeight(scenario.Nodes[0].Weight) })
+			}, 1)
+		})
+	}
+	if runChecked(t, scenario); checkCount != 2 {
+		t.Errorf("%d exports were checked, expected 2", checkCount)
+	}
+}
+
+// Each home of weight 1 is exported while it supports the removal of another validator, and lacks its certificate.
+func TestExportOfAnUncertifiedRemovalStatesBothWeights(t *testing.T) {
+	t.Parallel()
+	scenario, exportCount := newGovernedScenario(4), 0
+	for index := range scenario.Nodes {
+		scenario.Nodes[index].Weight = 1
+	}
+	scenario.AddChange(Change{Start: 2 * time.Second, Kind: membership.RemoveValidator, Nodes: []int{3}})
+	scenario.script = func(r *run) {
+		r.observeEarlyProof = func(*node, *chain.SummitProof, bool) {
+			for _, subject := range r.nodes[:3] {
+				export := subject.buildExport()
+				if export == nil || export.Retirement.TotalWeight != 3 || subject.replica.GetCore().GetDAG().Validators.TotalWeight == 3 {
+					continue
+				}
+				exportCount++
+				if stated := export.Retirement; stated.Weight != 1 || stated.PreviousWeight != 1 || stated.PreviousTotalWeight != 4 {
+					t.Errorf("node %d states %+v, expected the weight 1 of 3, and 1 of 4 before", subject.id, stated)
+				}
+			}
+		}
+	}
+	if requireEpoch(t, runChecked(t, scenario), 1); exportCount == 0 {
+		t.Error("no export ended with the uncertified removal")
 	}
 }
