@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -14,6 +15,7 @@ const (
 	// recordHome holds a validator's signing.Home and the logIdentity to which it is bound. The last one applies.
 	recordHome = 6
 	// recordConfirmedMove holds the logIdentity of the files in which ConfirmMove ran.
+	// Both kinds end with Home.ConfirmedAt, unless it is zero.
 	recordConfirmedMove = 7
 	// recordRebuild marks the end of the units that a rebuild has fetched.
 	recordRebuild = 11
@@ -37,7 +39,21 @@ type loggedHome struct {
 }
 
 func encodeHomeRecord(home signing.Home, files logIdentity) []byte {
-	return files.appendEncoding(home.Append([]byte{recordHome}))
+	return appendConfirmationTime(files.appendEncoding(home.Append([]byte{recordHome})), home.ConfirmedAt)
+}
+
+func appendConfirmationTime(record []byte, confirmedAt chain.Timestamp) []byte {
+	if confirmedAt == 0 {
+		return record
+	}
+	return binary.BigEndian.AppendUint64(record, uint64(confirmedAt))
+}
+
+func readConfirmationTime(reader *codec.Reader) chain.Timestamp {
+	if reader.Len() == 0 {
+		return 0
+	}
+	return chain.Timestamp(reader.ReadUint64())
 }
 
 // replayRecord restores a record of kind in the log of era. It returns false if that kind states nothing about the home.
@@ -45,11 +61,13 @@ func (h *loggedHome) replayRecord(kind byte, reader *codec.Reader, era chain.Era
 	switch kind {
 	case recordHome:
 		*h = loggedHome{Home: signing.ReadHome(reader), files: readLogIdentity(reader)}
+		h.ConfirmedAt = readConfirmationTime(reader)
 	case recordConfirmedMove:
 		if files := readLogIdentity(reader); files != h.files {
 			h.Home, h.files, h.hasMoved = h.ConvertToCopy(), files, true
 		}
-		if !h.LacksUnits {
+		if confirmedAt := readConfirmationTime(reader); !h.LacksUnits {
+			h.ConfirmedAt = confirmedAt
 			h.SetOverride(era)
 		}
 	case recordObserverIdentity:
@@ -66,22 +84,30 @@ func (h *loggedHome) replayRecord(kind byte, reader *codec.Reader, era chain.Era
 // convertAfterRotation returns what home, whose log is of a retired key, becomes for the new key.
 // Only the home that owned the old key's lease and had its units is the first home of the new one.
 // A log from before the old key's last era cannot show that, because the lease may have moved since.
+// The operator can, by a confirmation that is later than the rotation.
 func (r *Replica) convertAfterRotation(home signing.Home) signing.Home {
 	graph := r.core.GetDAG()
 	index, wasValidator := graph.Validators.FindIndex(r.loggedKey)
 	_, isLastEra := r.config.Network.FindByEra(r.era + 1).Validators.FindIndex(r.config.PublicKey)
-	if wasValidator && (!isLastEra || !home.OwnsLease(&graph.Start.Leases[index])) {
+	checkpoint := r.config.Epochs.GetCheckpoint()
+	isConfirmed := !home.LacksUnits && checkpoint != nil && home.ConfirmedAt > checkpoint.Block.Time
+	home.ConfirmedAt = 0
+	switch {
+	case isConfirmed:
+		home.SetOverride(0)
+	case wasValidator && (!isLastEra || !home.OwnsLease(&graph.Start.Leases[index])):
 		// An override for an earlier lease would match the wildcard of the new key.
 		home.HasOverride = false
-	} else if !home.LacksUnits && home.ID != (chain.HomeID{}) {
+	case !home.LacksUnits && home.ID != (chain.HomeID{}):
 		home.SetOverride(0)
 	}
 	return home
 }
 
 // ConfirmMove durably records the operator's statement that the key has signed nothing since the log in
-// directory was copied, and that the original never runs again. The home may then resume the lease of the log's era.
-func ConfirmMove(fileSystem storage.FS, directory string) error {
+// directory was copied, and that the original never runs again. The home may then resume the lease of the log's era,
+// or the wildcard of a key to which the validator was rotated before wallTime.
+func ConfirmMove(fileSystem storage.FS, directory string, wallTime chain.Timestamp) error {
 	var home loggedHome
 	log, err := wal.OpenLog(fileSystem, directory, func(record []byte) error {
 		// The records of version 1 need the era. If they show a lack of units, Open ignores the confirmation.
@@ -100,7 +126,7 @@ func ConfirmMove(fileSystem storage.FS, directory string) error {
 	}
 	files, err := logFiles{fileSystem, directory, log}.bindIdentity(home.files)
 	if err == nil {
-		log.Append(files.appendEncoding([]byte{recordConfirmedMove}))
+		log.Append(appendConfirmationTime(files.appendEncoding([]byte{recordConfirmedMove}), wallTime))
 		err = log.Sync()
 	}
 	return errors.Join(err, log.Close())

@@ -131,7 +131,7 @@ func TestProofOfARollbackDurablyEndsTheLease(t *testing.T) {
 				t.Errorf("%+v in state %s, expected a standby with a new identity", f.GetLeaseStatus(), f.reports.state)
 			}
 			f.requireNoSignature(formerID)
-			if err := ConfirmMove(f.config.FS, signingDirectory); !errors.Is(err, ErrLogLacksUnits) {
+			if err := ConfirmMove(f.config.FS, signingDirectory, f.config.GetWallTime()); !errors.Is(err, ErrLogLacksUnits) {
 				t.Errorf("ConfirmMove returned %v, expected ErrLogLacksUnits", err)
 			}
 		})
@@ -160,7 +160,7 @@ func TestConfirmedMoveAppliesOnlyToItsOwnFiles(t *testing.T) {
 		if startsBefore {
 			f.requireNoSignature(originalID)
 		}
-		testutil.RequireNoError(t, ConfirmMove(f.config.FS, signingDirectory))
+		testutil.RequireNoError(t, ConfirmMove(f.config.FS, signingDirectory, f.config.GetWallTime()))
 		f = f.restartProcess()
 		if f.completeStartup(); !f.signing.MaySign() || f.GetLeaseStatus().HomeID == originalID {
 			t.Errorf("startsBefore %t: %+v, expected a resumption with a new home id", startsBefore, f.GetLeaseStatus())
@@ -178,7 +178,7 @@ func TestConfirmedMoveAppliesOnlyToItsOwnFiles(t *testing.T) {
 func TestMoveOfALostLogCannotBeConfirmed(t *testing.T) {
 	f := newStartupFixture(t, false)
 	f.completeStartup()
-	if err := ConfirmMove(f.config.FS, signingDirectory); !errors.Is(err, ErrLogLacksUnits) {
+	if err := ConfirmMove(f.config.FS, signingDirectory, f.config.GetWallTime()); !errors.Is(err, ErrLogLacksUnits) {
 		t.Errorf("ConfirmMove returned %v, expected ErrLogLacksUnits", err)
 	}
 }

@@ -78,7 +78,7 @@ func TestLogOfVersion1MatchesTheWildcardOnlyIfItsReleaseWouldHaveSigned(t *testi
 				config.FS = config.FS.(*memfs.FS).CopyFiles()
 			}
 			if confirmsMove {
-				testutil.RequireNoError(t, ConfirmMove(config.FS, signingDirectory))
+				testutil.RequireNoError(t, ConfirmMove(config.FS, signingDirectory, config.GetWallTime()))
 				expected = testCase.ownsConfirmedLease
 			}
 			// The second process reads the records that the first has added.

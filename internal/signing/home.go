@@ -21,6 +21,9 @@ type Home struct {
 	// OriginalID is the id of the home from which this one was copied, or zero. An override also
 	// applies to a later lease of that home, which a request from before the copy can win.
 	OriginalID chain.HomeID
+	// ConfirmedAt is the wall time of the operator's confirmation of a move, until a process of the home
+	// holds a lease, or zero. Append omits it.
+	ConfirmedAt chain.Timestamp
 }
 
 // NewFirstHome returns the home of a key that has never signed on the chain.

@@ -203,7 +203,12 @@ func (m *Machine) EnterEra(now time.Duration, start *chain.EraStart) {
 		m.request, m.holderActivity = nil, observation{now, max(m.progress.height, start.Commit.Height)}
 		m.timers.firstUnit = timer(now + firstUnitTimeout)
 	}
-	if home := (Home{ID: m.home.ID}); m.home.isNamedBy(lease) && m.home != home {
+	home := Home{ID: m.home.ID}
+	if lease.Token != m.token {
+		// start may be that of an outdated log, whose key was rotated before the confirmation.
+		home.ConfirmedAt = m.home.ConfirmedAt
+	}
+	if m.home.isNamedBy(lease) && m.home != home {
 		m.home, m.output.Home = home, &m.home
 	}
 	switch {

@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/types"
 )
 
 // CheckOwner fails if userID is root and another user runs the node: the owner of its blocks or, before
@@ -42,5 +44,5 @@ func ConfirmMove(directory string) error {
 	if err := opened.migrateStartedHome(); err != nil {
 		return err
 	}
-	return replica.ConfirmMove(storage.OSFS{}, opened.GetPath(SigningDirectory))
+	return replica.ConfirmMove(storage.OSFS{}, opened.GetPath(SigningDirectory), types.NewTimestamp(time.Now()))
 }

@@ -98,7 +98,7 @@ func TestChainResumesAfterAllHomesMove(t *testing.T) {
 						subject.suspendNode()
 					}
 					subject.disk = subject.disk.CopyFiles()
-					testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory))
+					testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory, subject.getWallTime()))
 					subject.resumeNode()
 				}
 			}
@@ -126,7 +126,7 @@ func TestCopyNamesItsRemedyInAStall(t *testing.T) {
 				t.Errorf("reason is %q, expected it to name the command", reason)
 			}
 			subject.stopCleanly(t)
-			testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory))
+			testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory, subject.getWallTime()))
 			subject.resumeNode()
 		})
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The copy has started before the rotation, and has seen no unit that its log lacks.
@@ -50,4 +52,35 @@ func TestHomeThatMissedTheLastEraOfItsKeyIsNoFirstHome(t *testing.T) {
 		})
 	}
 	requireEpoch(t, runChecked(t, scenario), 1)
+}
+
+// The home is stopped from 4 s to 11 s, and its key is rotated at 7 s.
+func TestOnlyAConfirmationAfterARotationAppliesToTheNewKey(t *testing.T) {
+	t.Parallel()
+	for confirmationTime, expected := range map[time.Duration]bool{5 * time.Second: false, 10500 * time.Millisecond: true} {
+		for _, isCopy := range []bool{false, true} {
+			scenario := NewScenario(1, 5)
+			scenario.AddChange(Change{Kind: membership.RotateKey, Nodes: []int{0}, Start: 7 * time.Second})
+			scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: 4 * time.Second, Duration: 7 * time.Second}}
+			hasNewKey := false
+			scenario.script = func(r *run) {
+				subject := r.nodes[0]
+				oldSigner := subject.signer
+				r.runAt(confirmationTime, func() {
+					if isCopy {
+						subject.disk = subject.disk.CopyFiles()
+					}
+					testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory, subject.getWallTime()))
+				})
+				r.runWhen(func() bool { return subject.isRunning() && subject.signer != oldSigner }, func() {
+					if hasNewKey = true; subject.replica.OwnsLease() != expected {
+						t.Errorf("confirmation at %s, isCopy %t: OwnsLease is %t, expected %t", confirmationTime, isCopy, !expected, expected)
+					}
+				})
+			}
+			if requireEpoch(t, runChecked(t, scenario), 1); !hasNewKey {
+				t.Error("the node has not opened with the new key")
+			}
+		}
+	}
 }

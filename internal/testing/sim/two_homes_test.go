@@ -70,7 +70,7 @@ func (n *node) restartProcess() {
 
 func (h *twoHomes) confirmMove() {
 	h.second.suspendNode()
-	testutil.RequireNoError(h.t, replica.ConfirmMove(h.second.disk, logDirectory))
+	testutil.RequireNoError(h.t, replica.ConfirmMove(h.second.disk, logDirectory, h.second.getWallTime()))
 	h.second.resumeNode()
 }
 
