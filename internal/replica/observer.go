@@ -102,6 +102,8 @@ func (r *Replica) evaluateObserverState() (State, string) {
 		return StateNoQuorum, "no validator has confirmed the node's height in the last seconds"
 	case !isCurrent:
 		return StateCatchingUp, "too few validators have confirmed the node's height"
+	case r.isBelowStartupHeight():
+		return StateCatchingUp, "the home is new or has lost data, and has no certificate for the votes of a quorum of the other lease holders"
 	}
 	return StateObserving, "the node's key is not in the validator set"
 }

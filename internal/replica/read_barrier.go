@@ -16,7 +16,8 @@ import (
 // High claims raise it only until an honest quorum has responded.
 //
 // After a loss of data, the validator may have reported a block that no peer has finalized yet. But
-// a quorum had voted for that block, so the barrier then uses the heights of the peers' votes.
+// a quorum had voted for that block, so the barrier then uses the heights of the peers' votes. That holds
+// in standby mode too, because the connections of the lost process can outlive it.
 //
 // Only the home that owns a key's lease knows that key's votes, so no other response counts.
 //
@@ -113,11 +114,13 @@ func (r *Replica) isReadBarrierUnknown() bool {
 func (r *Replica) isBelowStartupHeight() bool {
 	isBelow := r.getDurableHeight(chain.NetworkThreshold) < r.barrier.height
 	switch {
-	case r.barrier.height == 0 || r.isStartupObsolete() || r.isFollower():
+	case r.barrier.height == 0 || r.isStartupObsolete():
 		return false
 	case r.barrier.hasLostData:
 		certificate := r.config.Store.GetLatestCertificate()
 		return isBelow || certificate == nil || certificate.Commit.Height < r.barrier.height
+	case r.isFollower():
+		return false
 	}
 	// Equivocators of this weight prevent the node from ever reaching the barrier.
 	return isBelow && r.getFaultyPercent() < chain.NetworkThreshold

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,6 +87,37 @@ func TestStandbysGiveNoReadBarrier(t *testing.T) {
 			}
 			if barrier := subject.replica.GetReadBarrier(); barrier != math.MaxUint64 || subject.continuity.AllowsFinalHeight() {
 				t.Errorf("the barrier is %d with continuity %d after height %d was reported, expected none", barrier, subject.continuity, reportedHeight)
+			}
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultPartition)
+}
+
+// Validator 0 is recovered at the site of validator 6 and five standbys, while its former process still has its connections there.
+func TestRecoveredValidatorInStandbyModeKeepsItsReadBarrier(t *testing.T) {
+	t.Parallel()
+	scenario := newRebuildScenario(1, 7)
+	recovered := scenario.AddSecondHome(0)
+	secondSite := append(scenario.addStandbys(1, 2, 3, 4, 5), 6, recovered)
+	scenario.Faults = append(scenario.Faults,
+		Fault{Kind: FaultPartition, Nodes: secondSite, Bridges: []int{0}, Start: sitePartitionTime, Duration: 10 * time.Second})
+	scenario.script = func(r *run) {
+		subject, reportedHeight := r.nodes[recovered], chain.Height(0)
+		r.runAt(sitePartitionTime, func() {
+			r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
+				return sender == r.nodes[0] && slices.Contains(secondSite, int(receiver.id))
+			}
+		})
+		r.runAt(sitePartitionTime+time.Second, func() {
+			reportedHeight = r.nodes[0].reportedHeights[chain.NetworkThreshold]
+			subject.startSecondHome(FaultRunStandby)
+		})
+		r.runAt(sitePartitionTime+4*time.Second, func() {
+			if r.dropsMessage = nil; r.nodes[6].findPeerNode(0) != r.nodes[0] || subject.store.GetLastCommit().Height >= reportedHeight {
+				t.Fatal("the recovered home is no standby at a site that lags")
+			}
+			if state := subject.getStatus().State; subject.continuity.AllowsFinalHeight() || state.IsInService() {
+				t.Errorf("the state is %s with continuity %d below height %d, expected no service", state, subject.continuity, reportedHeight)
 			}
 		})
 	}
