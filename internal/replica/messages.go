@@ -116,6 +116,9 @@ func (r *Replica) handleValidatorMessage(peer chain.ValidatorIndex, encoded []by
 		}
 		return
 	}
+	if r.ignoresUnits(peer, kind) {
+		return
+	}
 	if isBoundToEra && !r.core.ScreenEnvelope(r.now, peer, kind, len(encoded)) {
 		r.throttlePeer(peer)
 		return

@@ -93,7 +93,9 @@ func (r *Replica) ReportRecoveredState() error {
 	}
 	// The first sync hides that the batch file was overwritten, so it must record the new home id.
 	if r.err == nil && r.isValidator {
-		r.bindLog()
+		if r.bindLog(); r.err == nil && r.hasDisposableDAG() {
+			r.discardDAG()
+		}
 	}
 	if r.err == nil && r.log != nil && r.hasUnsyncedFinality() {
 		r.syncLog()

@@ -47,6 +47,7 @@ func (r *Replica) updateStandbyMode() {
 		return
 	}
 	r.standby.checkAt = r.now + linkCheckInterval
+	r.discardIsolatedDAG(r.self)
 	var standbyWeight, validatorWeight chain.Weight
 	for index, weight := range r.validators.Weights {
 		if peer := chain.ValidatorIndex(index); r.isConnected(peer) {
@@ -71,7 +72,9 @@ func (r *Replica) setStandbyMode(isActive bool) {
 	r.catchUp.SetFollow(isActive)
 	r.updateReadBarrier()
 	if isActive {
-		if r.follower.certifiedAt = r.now; r.isRunning {
+		if r.follower.certifiedAt = r.now; r.hasDisposableDAG() {
+			r.discardDAG()
+		} else if r.isRunning {
 			r.reloadCore()
 		}
 		r.startCatchUp(r.getProvenCheckpoint())

@@ -96,6 +96,7 @@ func (r *Replica) encodeStartupQuery() []byte {
 // queryPeer follows a new connection.
 func (r *Replica) queryPeer(peer chain.ValidatorIndex) {
 	r.startup.formation.recordConnection(r.now, peer)
+	r.discardIsolatedDAG(peer)
 	// The notice may be that of another process of the key.
 	r.recordNotice(peer, false)
 	if r.isResponseMissing(peer) || !r.signing.MaySign() {

@@ -46,6 +46,60 @@ func TestRebuildRefusesTheResponseOfAStandby(t *testing.T) {
 	testutil.CheckErrorContains(t, rebuildErrors[0], "no response from [1] with its signing state", "--lost [1]")
 }
 
+// The standbys of validators 2 and 3 have their keys' connections to validator 0, whose last units reach no other validator.
+// Validator 0 is then rebuilt, and the first standby gets its key's connections while validator 2 restarts.
+func TestRebuiltKeyConflictsWithNoUnitOfAStandby(t *testing.T) {
+	t.Parallel()
+	const lossTime, rebuildTime = sitePartitionTime + 12*time.Second, sitePartitionTime + 20*time.Second
+	for _, absence := range []FaultKind{"", FaultKill, FaultPartition} {
+		scenario := newRebuildScenario(1, 4)
+		scenario.Parameters.EraRounds, scenario.Nodes[0].Weight = 1024, 2
+		standbys := scenario.addStandbys(2, 3)
+		standby, isRebuilt := standbys[0], false
+		scenario.Faults = append(scenario.Faults,
+			Fault{Kind: FaultPartition, Nodes: append([]int{0}, standbys...), Start: sitePartitionTime, Duration: lossTime - sitePartitionTime + 50*time.Millisecond})
+		if absence != "" {
+			scenario.Faults = append(scenario.Faults, Fault{Kind: absence, Nodes: standbys, Start: lossTime, Duration: 23 * time.Second})
+		}
+		if absence == FaultPartition {
+			// The other standby still has the units after the first has reconnected.
+			scenario.Faults = append(scenario.Faults,
+				Fault{Kind: absence, Nodes: standbys[1:], Bridges: standbys[:1], Start: lossTime, Duration: 33 * time.Second})
+		}
+		scenario.Faults = append(scenario.Faults, Fault{Kind: FaultKill, Nodes: []int{2}, Start: lossTime + 20*time.Second, Duration: 15 * time.Second})
+		scenario.script = func(r *run) {
+			subject := r.nodes[0]
+			r.runAt(sitePartitionTime-300*time.Millisecond, func() {
+				r.dropsMessage = func(sender, receiver *node, _ []byte) bool { return sender == subject && !slices.Contains(standbys, int(receiver.id)) }
+			})
+			r.runAt(lossTime-time.Millisecond, func() {
+				if r.nodes[standby].replica.GetCore().GetValidatorView(0).LastRound <= r.nodes[1].replica.GetCore().GetValidatorView(0).LastRound {
+					t.Fatal("the standby has no unit of validator 0 that validator 1 lacks")
+				}
+				r.dropsMessage = nil
+				subject.destroyDisk()
+			})
+			r.runAt(rebuildTime, func() {
+				subject.resumeNode()
+				subject.runRebuild(nil, func(err error) {
+					testutil.RequireNoError(t, err)
+					isRebuilt = true
+					// The era must not end before the standby has the connections.
+					r.addFault(Fault{Kind: FaultKill, Nodes: []int{1, 3}, Duration: lossTime + 35*time.Second - r.now})
+				})
+			})
+			r.runAt(lossTime+34*time.Second, func() {
+				if subject.findPeerNode(2) != r.nodes[standby] || !subject.replica.OwnsLease() {
+					t.Errorf("absence %q: validator 0 is %+v, expected the lease and a connection to the standby", absence, subject.getStatus().Lease)
+				}
+			})
+		}
+		if requireFault(t, runChecked(t, scenario), FaultPartition); !isRebuilt {
+			t.Error("the rebuild has not ended")
+		}
+	}
+}
+
 // Validator 0 has direct links to the standby of validator 1, and none to its holder.
 func TestRebuildReachesAHolderBehindItsStandbyThroughARelay(t *testing.T) {
 	t.Parallel()
