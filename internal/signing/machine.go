@@ -85,7 +85,7 @@ type Machine struct {
 	home   Home
 	token  chain.LeaseToken
 	start  *chain.EraStart
-	// hadOverride is Home.HasOverride at the time when token was drawn.
+	// hadOverride is set while the home owns the lease, if an override has given it one since token was drawn.
 	hadOverride bool
 	// hasSigned is set from the first use of GetSigner's result until the process stops being the signer.
 	hasSigned bool
@@ -125,7 +125,7 @@ type observation struct {
 func NewMachine(config Config, home Home, start *chain.EraStart, now time.Duration) *Machine {
 	m := &Machine{
 		config: config, random: rand.New(rand.NewChaCha8(config.Seed)), state: StateStandby, home: home, start: start,
-		hadOverride: home.HasOverride, hasTakeOverOrder: config.TakesOver, reports: make(reports, config.Network.Validators.Len()),
+		hadOverride: home.HasOverride && home.OwnsLease(&start.Leases[config.Self]), hasTakeOverOrder: config.TakesOver, reports: make(reports, config.Network.Validators.Len()),
 		progress: observation{time: now}, holderActivity: observation{time: now},
 	}
 	m.token = m.drawID()
@@ -164,7 +164,8 @@ func (m *Machine) GetHome() Home { return m.home }
 // GetToken returns the token of the process. It changes only together with the home id.
 func (m *Machine) GetToken() chain.LeaseToken { return m.token }
 
-// HadOverride reports whether the home had an override when the token was drawn. So it changes only with the token.
+// HadOverride reports whether the process claims its key's connections by an override. It changes only together with an
+// Output.Home, and not at the grant of the process's own lease, because a change closes those connections.
 func (m *Machine) HadOverride() bool { return m.hadOverride }
 
 // GetSigner returns the signer of units, endorsements, tips and shards, or nil unless MaySign.
@@ -202,6 +203,9 @@ func (m *Machine) EnterEra(now time.Duration, start *chain.EraStart) {
 	if lease.FirstEra != previous.FirstEra {
 		m.request, m.holderActivity = nil, observation{now, max(m.progress.height, start.Commit.Height)}
 		m.timers.firstUnit = timer(now + firstUnitTimeout)
+	}
+	if hadOverride := m.OwnsLease() && (m.hadOverride || m.home.HasOverride); hadOverride != m.hadOverride {
+		m.hadOverride, m.output.Home = hadOverride, &m.home
 	}
 	home := Home{ID: m.home.ID}
 	if lease.Token != m.token {

@@ -233,3 +233,23 @@ func TestRandomStandbysKeepPromises(t *testing.T) {
 		t.Errorf("the faults that took effect are %v, expected standbys, partitions and lost homes", faultCounts)
 	}
 }
+
+// The first process of validator 0 continues as a standby after a failover. Its successor's home is then moved in a stall.
+func TestFormerHolderYieldsToAConfirmedHome(t *testing.T) {
+	t.Parallel()
+	runChecked(t, newTwoHomesScenario(t, 1, []chain.Weight{1, 1, 1, 1}, func(h *twoHomes) {
+		h.addStep(0, h.startSecond(FaultRunStandby))
+		h.addStep(2*time.Second, h.startFault(FaultPause, h.first, 15*time.Second))
+		h.addStep(20*time.Second, h.requireRole(h.first, signing.StateStandby), h.requireRole(h.second, signing.StateHolder),
+			h.stallChain(25*time.Second), h.second.suspendNode)
+		h.addStep(5*time.Second, func() {
+			if h.nodes[1].findPeerNode(0) != h.first {
+				t.Error("the former holder lacks the connection of its key")
+			}
+			h.second.disk = h.second.disk.CopyFiles()
+			testutil.RequireNoError(t, replica.ConfirmMove(h.second.disk, logDirectory, h.second.getWallTime()))
+			h.second.resumeNode()
+		})
+		h.addStep(15*time.Second, h.requireRole(h.second, signing.StateHolder))
+	}))
+}
