@@ -70,7 +70,9 @@ func TestRebuiltKeyConflictsWithNoUnitOfAStandby(t *testing.T) {
 		scenario.script = func(r *run) {
 			subject := r.nodes[0]
 			r.runAt(sitePartitionTime-300*time.Millisecond, func() {
-				r.dropsMessage = func(sender, receiver *node, _ []byte) bool { return sender == subject && !slices.Contains(standbys, int(receiver.id)) }
+				r.dropsMessage = func(sender, receiver *node, _ []byte) bool {
+					return sender == subject && !slices.Contains(standbys, int(receiver.id))
+				}
 			})
 			r.runAt(lossTime-time.Millisecond, func() {
 				if r.nodes[standby].replica.GetCore().GetValidatorView(0).LastRound <= r.nodes[1].replica.GetCore().GetValidatorView(0).LastRound {
