@@ -132,7 +132,7 @@ func (c *Client) SetNetwork(network *chain.Network) {
 	c.config.Network = network
 	c.peers = append(c.peers, make([]peerState, network.Validators.Len()-len(c.peers))...)
 	for _, source := range c.listRequesters() {
-		source.SetWeights(network.Validators.Weights)
+		source.SetWeights(SelectPeerWeights(network.Validators, c.config.HasUpstreams))
 	}
 }
 
