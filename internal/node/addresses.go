@@ -47,25 +47,22 @@ type addressBook struct {
 	advertised map[chain.PublicKey]string
 }
 
-func loadAddressBook(opened *home.Home, logger *slog.Logger) (*addressBook, error) {
+func loadAddressBook(opened *home.Home, logger *slog.Logger) *addressBook {
 	book := &addressBook{home: opened, logger: logger, changeSignal: make(chan struct{}, 1), advertised: map[chain.PublicKey]string{}}
 	if err := book.readAdvertised(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("ignoring the file of advertised addresses", "path", opened.GetPath(home.AddressesFile), "error", err)
 	}
-	if err := checkPeerNames(opened.Network, &opened.Config.Peers); err != nil {
-		return nil, err
-	}
 	for index := range chain.ValidatorIndex(opened.Network.Validators.Len()) {
 		book.initialAddresses = append(book.initialAddresses, book.findAddress(opened.Network, index))
 	}
-	return book, nil
+	return book
 }
 
 func (b *addressBook) findAddress(network *chain.Network, index chain.ValidatorIndex) mesh.Address {
 	member, settings := getMember(network, index), &b.home.Config.Peers
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	address := mesh.Address{HostPort: cmp.Or(b.advertised[member.Key], member.Address), RegisteredHostPort: member.Address}
+	address := mesh.Address{HostPort: cmp.Or(b.findAdvertised(network, member.Key), member.Address), RegisteredHostPort: member.Address}
 	for name, configured := range settings.Addresses {
 		if strings.EqualFold(name, member.Name) {
 			address = mesh.Address{HostPort: configured, IsPinned: true}
@@ -77,6 +74,20 @@ func (b *addressBook) findAddress(network *chain.Network, index chain.ValidatorI
 	return address
 }
 
+// findAdvertised returns the last address that the validator with key has advertised under any of its keys,
+// or "". This node takes its own address from the configuration. The caller holds b.mutex.
+func (b *addressBook) findAdvertised(network *chain.Network, key chain.PublicKey) string {
+	if len(b.advertised) == 0 || key == b.home.Key.GetPublicKey() {
+		return ""
+	}
+	for _, validatorKey := range membership.ListValidatorKeys(network, key) {
+		if address, found := b.advertised[validatorKey]; found {
+			return address
+		}
+	}
+	return ""
+}
+
 // checkPeerNames accepts the names of all epochs, so that a removal makes no configuration invalid.
 func checkPeerNames(latest *chain.Network, settings *config.Peers) error {
 	for _, name := range slices.Sorted(maps.Keys(settings.Addresses)) {
@@ -85,7 +96,7 @@ func checkPeerNames(latest *chain.Network, settings *config.Peers) error {
 			_, found = membership.GetState(network).FindMember(name)
 		}
 		if !found {
-			return fmt.Errorf("peers.addresses: the chain has no validator named %q", name)
+			return fmt.Errorf("peers.addresses: the chain has no validator named %q up to epoch %d, the latest that this home has fetched", name, latest.Epoch)
 		}
 	}
 	return nil
@@ -112,13 +123,16 @@ func (b *addressBook) readAdvertised() error {
 }
 
 func (b *addressBook) recordAddress(index chain.ValidatorIndex, address string) {
-	validator := getMember(b.home.Network.GetLatest(), index)
+	network := b.home.Network.GetLatest()
+	validator := getMember(network, index)
 	b.logger.Info("validator advertised a new address", "validator", validator.Name, "address", address)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.advertised[validator.Key] = address
-	if address == validator.Address {
-		delete(b.advertised, validator.Key)
+	for _, key := range membership.ListValidatorKeys(network, validator.Key) {
+		delete(b.advertised, key)
+	}
+	if address != validator.Address {
+		b.advertised[validator.Key] = address
 	}
 	sendSignal(b.changeSignal)
 }

@@ -167,7 +167,10 @@ func runUntilError(ctx context.Context, options Options, pendingTransfers *[]tra
 	for _, runService := range n.services {
 		group.Go(func() error { return runService(groupContext) })
 	}
-	return group.Wait()
+	if err = group.Wait(); errors.Is(err, replica.ErrRoleChanged) && !n.isValidator {
+		return errors.Join(err, errWasObserver)
+	}
+	return err
 }
 
 // openComponents binds the listeners before it opens the stores, which may take long.
@@ -176,6 +179,9 @@ func (n *node) openComponents(ctx context.Context) error {
 	n.validatorIndex, n.isValidator = network.Validators.FindIndex(key.GetPublicKey())
 	n.logger.Info("starting", "version", GetVersion(), "chain", n.home.Genesis.ChainName, "chain_id", network.ChainID,
 		"public_key", key.GetPublicKey(), "is_validator", n.isValidator, "verifier", sigverify.GetImplementationName())
+	if err := n.home.KeyReplacementError; err != nil {
+		n.logger.Warn("the node signs with "+home.NextKeyFile+"; replace the retired key in "+home.KeyFile+" by it before the next rotation", "error", err)
+	}
 	if err := n.openMesh(); err != nil {
 		return err
 	}
@@ -195,7 +201,7 @@ func (n *node) openComponents(ctx context.Context) error {
 		return fmt.Errorf("api.listen_address: %w", err)
 	}
 	n.closeListenerAtExit(apiListener)
-	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.runSpendSubmitter, n.addressBook.runSaver)
+	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.runSpendSubmitter, n.addressBook.runSaver, n.runEpochChecks)
 	apiServer, err := n.newAPIServer()
 	if err != nil {
 		return err
@@ -205,9 +211,7 @@ func (n *node) openComponents(ctx context.Context) error {
 }
 
 func (n *node) openMesh() (err error) {
-	if n.addressBook, err = loadAddressBook(n.home, n.logger); err != nil {
-		return err
-	}
+	n.addressBook = loadAddressBook(n.home, n.logger)
 	meshConfig := mesh.Config{
 		Network: n.home.Network, Key: n.home.Key, Addresses: n.addressBook.initialAddresses, OnAddress: n.addressBook.recordAddress,
 		FindAddress: n.addressBook.findAddress, Version: GetVersion(),
@@ -293,7 +297,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.turns = newTurnCounter(wrappedApplication, network, n.store.GetLatestCheckpoint())
 	replicaConfig := state.buildReplicaConfig(n.store, n.turns, peerTransport, n.logger)
 	replicaConfig.Listener, replicaConfig.Profiler, replicaConfig.Reads = &n.events, n.profiler, n.payments
-	replicaConfig.Connections, replicaConfig.TakesOver, replicaConfig.IsRebuilding = n.mesh, n.takesOver, n.rebuild != nil
+	replicaConfig.Connections, replicaConfig.TakesOver, replicaConfig.IsRebuilding = n.mesh, n.takesOver && n.isValidator, n.rebuild != nil
 	replicaConfig.HasUpstreams = !n.isValidator && len(settings.Peers.Upstreams) != 0
 	cryptorand.Read(replicaConfig.Entropy[:])
 	observerWork := newObserverWorkQueue()

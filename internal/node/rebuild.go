@@ -57,8 +57,9 @@ type rebuildProcess struct {
 	transport.Process
 	node    *node
 	options *RebuildOptions
-	// rebuilder is nil before the first Advance.
+	// rebuilder has the validator indexes of the epoch network. Both are nil until an epoch has the node's key and the names of options.
 	rebuilder *replica.Rebuilder
+	network   *chain.Network
 	// deadline ends the wait for responses or, once isFetching is set, for blocks and units.
 	deadline   time.Duration
 	isFetching bool
@@ -69,14 +70,19 @@ func (n *node) newRebuildProcess() transport.Process {
 }
 
 func (p *rebuildProcess) Advance(now time.Duration) (time.Duration, error) {
-	if p.rebuilder == nil {
-		if err := p.createRebuilder(); err != nil {
-			return 0, rebuildError{err}
-		}
-	}
 	deadline, err := p.Process.Advance(now)
 	if err != nil {
 		return 0, err
+	}
+	if network := p.node.replica.GetNetwork(); network != p.network {
+		if err := p.createRebuilder(); err != nil {
+			// A new home lacks the epochs that have added a key or a name.
+			if now < p.deadline && !p.isFetching && !p.node.hasFetchedEpochs() {
+				return min(deadline, p.deadline), nil
+			}
+			return 0, rebuildError{err}
+		}
+		p.network = network
 	}
 	deadline = min(deadline, p.deadline, p.rebuilder.SendRequests())
 	if p.isFetching {
@@ -118,7 +124,7 @@ func findValidatorIndexes(names []string, flag string, values []string) (indexes
 	for _, name := range values {
 		index := slices.Index(names, name)
 		if index < 0 {
-			return nil, fmt.Errorf("%s names %q, which is no validator of the genesis", flag, name)
+			return nil, fmt.Errorf("%s names %q, which is no validator of the latest known epoch", flag, name)
 		}
 		indexes = append(indexes, chain.ValidatorIndex(index))
 	}

@@ -41,9 +41,9 @@ func Run(ctx context.Context, options Options) error {
 			options.RoleListener.NoteStarting()
 		}
 		err := runUntilError(ctx, options, &pendingTransfers)
-		if errors.Is(err, replica.ErrRoleChanged) && options.rebuild == nil {
-			// An order to take a lease over was for the old key.
-			options.TakesOver = false
+		if errors.Is(err, replica.ErrRoleChanged) {
+			// A validator's order to take a lease over was for its old key. An observer's has waited for this epoch.
+			options.TakesOver = options.TakesOver && errors.Is(err, errWasObserver)
 			continue
 		}
 		if !ledger.NeedsRebuild(err) || ctx.Err() != nil || options.rebuild != nil {

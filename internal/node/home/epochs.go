@@ -2,7 +2,6 @@ package home
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 
@@ -52,9 +51,9 @@ func (h *Home) activateNextKey() error {
 	if next == nil {
 		return err
 	}
-	if err := os.Rename(h.GetPath(NextKeyFile), h.GetPath(KeyFile)); err != nil {
-		return fmt.Errorf("the chain has retired the key in %s; replace that file by %s: %w", KeyFile, NextKeyFile, err)
-	}
 	h.Key = next
+	if h.KeyReplacementError = os.Rename(h.GetPath(NextKeyFile), h.GetPath(KeyFile)); h.KeyReplacementError != nil {
+		return nil //nolint:nilerr // A mounted file cannot be replaced, and the validator must still vote.
+	}
 	return storage.OSFS{}.SyncDirectory(h.Directory)
 }

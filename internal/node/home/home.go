@@ -63,7 +63,9 @@ type Home struct {
 	// Network is the latest epoch at Open, and its GetLatest the current one.
 	Network *chain.Network
 	Epochs  *epochstore.Store
-	lock    *flock.Flock
+	// KeyReplacementError is set if Key is that of NextKeyFile, and KeyFile still holds a retired key.
+	KeyReplacementError error
+	lock                *flock.Flock
 	// lockedDirectories is set by lockData.
 	lockedDirectories []*os.File
 }

@@ -22,7 +22,7 @@ const (
 func (h *Home) SyncFiles() error {
 	paths := map[string]bool{}
 	api := &h.Config.API
-	for _, name := range []string{".", ConfigFile, KeyFile, genesis.FileName, genesis.AccountsFileName, recoveryMarker, h.getRetiredMarker(),
+	for _, name := range []string{".", ConfigFile, KeyFile, NextKeyFile, genesis.FileName, genesis.AccountsFileName, recoveryMarker, h.getRetiredMarker(),
 		api.TLSCertificateFile, api.TLSKeyFile, api.FaucetKeyFile} {
 		addPaths(paths, h.GetPath(name), 0)
 	}

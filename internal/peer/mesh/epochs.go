@@ -55,9 +55,11 @@ func (m *Mesh) buildTable(network *chain.Network, previous *peerTable, findAddre
 	validators, table := network.Validators, &peerTable{network: network, formerValidators: m.listFormerValidators(network)}
 	for index := range chain.ValidatorIndex(validators.Len()) {
 		kept := previous.findPeer(transport.PeerID(index))
-		if m.hasUpstreams() && kept == nil {
-			kept = m.newUpstream(transport.PeerID(index), validators.Len())
-		} else if !m.hasUpstreams() && (kept == nil || kept.key != validators.Keys[index]) {
+		if m.hasUpstreams() {
+			if upstream := m.resolveUpstream(network, transport.PeerID(index)); kept == nil || kept.key != upstream.Key {
+				kept = m.newUpstream(transport.PeerID(index), upstream, validators.Len())
+			}
+		} else if kept == nil || kept.key != validators.Keys[index] {
 			kept = m.newValidator(validators, index, findAddress(index))
 		}
 		table.peers = append(table.peers, kept)

@@ -2,8 +2,10 @@ package mesh
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -28,12 +30,23 @@ func (c *Config) validateUpstreams() error {
 	return nil
 }
 
-// newUpstream returns the peer with id of an observer with upstreams. Beyond the last upstream it is never dialed.
-func (m *Mesh) newUpstream(id transport.PeerID, validatorCount int) *peer {
-	upstream := Upstream{Key: chain.VacantKey}
-	if int(id) < len(m.config.Upstreams) {
-		upstream = m.config.Upstreams[id]
+// resolveUpstream returns the upstream with id in network, or one with chain.VacantKey beyond the last.
+// A validator has its newest key, unless another upstream lists a newer key of it and so follows it already.
+func (m *Mesh) resolveUpstream(network *chain.Network, id transport.PeerID) Upstream {
+	if int(id) >= len(m.config.Upstreams) {
+		return Upstream{Key: chain.VacantKey}
 	}
+	upstream := m.config.Upstreams[id]
+	validatorKeys := membership.ListValidatorKeys(network, upstream.Key)
+	newerKeys := validatorKeys[:max(slices.Index(validatorKeys, upstream.Key), 0)]
+	if len(newerKeys) != 0 && !slices.ContainsFunc(m.config.Upstreams, func(other Upstream) bool { return slices.Contains(newerKeys, other.Key) }) {
+		upstream.Key = newerKeys[0]
+	}
+	return upstream
+}
+
+// newUpstream returns the peer with id of an observer with upstreams. With chain.VacantKey it is never dialed.
+func (m *Mesh) newUpstream(id transport.PeerID, upstream Upstream, validatorCount int) *peer {
 	created := m.newKeyedPeer(id, upstream.Key, validatorCount)
 	created.isValidator, created.isLocalArbiter = true, false
 	created.address, created.isBlocked = Address{HostPort: upstream.HostPort, IsPinned: true}, upstream.Key == chain.VacantKey

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
+)
+
+// epochCheckInterval is the time between two tests of whether the node has fetched the epochs.
+const epochCheckInterval = 50 * time.Millisecond
+
+// errWasObserver accompanies a replica.ErrRoleChanged of a node that was no validator.
+var errWasObserver = errors.New("the node was an observer")
+
+// hasFetchedEpochs reports whether the node's peers have confirmed that it is current.
+func (n *node) hasFetchedEpochs() bool {
+	state, _, _ := n.events.getProgress()
+	return state.IsInService()
+}
+
+// checkTakeOverKey fails if Options.TakesOver is set for a key outside the latest known validator set.
+func (n *node) checkTakeOverKey() error {
+	key := n.home.Key.GetPublicKey()
+	if _, found := n.home.Network.GetLatest().Validators.FindIndex(key); n.takesOver && !n.isValidator && !found {
+		return fmt.Errorf("key %s is not in the validator set, so it has no signing lease to take over", key)
+	}
+	return nil
+}
+
+// runEpochChecks fails if the options or the configuration name a validator that the chain does not have.
+// A new or outdated home lacks epochs, so the result is final only once the node has fetched them.
+func (n *node) runEpochChecks(ctx context.Context) error {
+	checkReferences := func() error {
+		return errors.Join(n.checkTakeOverKey(), checkPeerNames(n.home.Network.GetLatest(), &n.home.Config.Peers))
+	}
+	// No key returns to the set.
+	if err := n.checkTakeOverKey(); err != nil && membership.GetState(n.home.Network).IsRetired(n.home.Key.GetPublicKey()) {
+		return err
+	}
+	if err := checkReferences(); err != nil {
+		n.logger.Warn("the stored epochs lack a validator; the node stops unless it fetches an epoch that has it", "cause", err)
+	}
+	for ticks := time.Tick(epochCheckInterval); checkReferences() != nil; {
+		if n.hasFetchedEpochs() {
+			return checkReferences()
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+	}
+	return nil
+}
