@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -41,13 +42,73 @@ func (r *Replica) settleAmbiguousBlocks() bool {
 		r.startCatchUp(r.checkpoint)
 		return false
 	}
+	isReplaced := false
 	if r.ambiguity.hasStoredBlocks {
 		r.recordFailure(r.getExecutor().ReplayUncertifiedBlocks(func(commits []chain.Commit) bool {
-			return !r.validators.IsQuorum(r.validators.TotalWeight - r.core.SumSignerWeight(commits))
+			isReplaced = r.excludesOtherResults(commits)
+			return isReplaced
 		}))
+	}
+	if !isReplaced && r.err == nil && r.hasUnexecutedAmbiguousBlock() {
+		r.repeatSignedResults()
 	}
 	r.ambiguity = ambiguityState{isSettled: true}
 	return r.err == nil
+}
+
+// excludesOtherResults reports whether so much weight has signed commits that no other result of their first block can have had a quorum.
+func (r *Replica) excludesOtherResults(commits []chain.Commit) bool {
+	return !r.validators.IsQuorum(r.validators.TotalWeight - r.core.SumSignerWeight(commits))
+}
+
+// repeatSignedResults executes the blocks that this validator has named as finalized, but whose stored results a power loss has removed.
+// It stops before one whose signed result is excluded.
+func (r *Replica) repeatSignedResults() {
+	graph, executed := r.core.GetDAG(), r.config.Store.GetLastCommit()
+	units := graph.GetChain(r.self)
+	finalized := units[len(units)-1].Finalized
+	if finalized.Height <= executed.Height || finalized.GetAncestor(executed.Height).ID != executed.BlockID {
+		return
+	}
+	var inputs []speculatedBlock
+	for _, block := range finalized.ListAbove(executed.Height) {
+		if !r.loadPayload(block) {
+			break
+		}
+		inputs = append(inputs, speculatedBlock{header: block.Header, payload: r.payloads.entries[block.ID].payload})
+	}
+	for index, input := range inputs {
+		if input.payload.HasAmbiguousVerdict(input.header.Rules) {
+			commits, err := r.speculateBlocks(inputs[index:])
+			if r.recordFailure(err); err != nil {
+				return
+			}
+			if hasSignedOnlyOthers(units, commits) {
+				if r.excludesOtherResults(commits) {
+					return
+				}
+				input.payload.AdoptCommit(new(chain.Commit))
+			}
+		}
+		if _, err := r.getExecutor().ExecuteBlock(input.header, input.payload, nil); err != nil {
+			r.recordFailure(fmt.Errorf("execute block %d: %w", input.header.Height, err))
+			return
+		}
+		r.releasePayloads(input.header.Height)
+	}
+}
+
+// hasSignedOnlyOthers reports whether units name a block of commits, and none of them with its hash.
+func hasSignedOnlyOthers(units []*dag.Unit, commits []chain.Commit) (hasOther bool) {
+	for _, unit := range units {
+		if index := slices.IndexFunc(commits, func(commit chain.Commit) bool { return commit.BlockID == unit.Finalized.ID }); index >= 0 {
+			if commits[index].ComputeHash() == unit.Body.CommitHash {
+				return false
+			}
+			hasOther = true
+		}
+	}
+	return hasOther
 }
 
 // hasUnexecutedAmbiguousBlock reports whether the store or this validator's last vote has such a block above the executed ones.

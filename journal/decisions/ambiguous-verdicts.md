@@ -25,10 +25,12 @@ A block is *ambiguous* if its rules version is 1 or 2 and it has a transfer from
 1. If the log shows that a quorum signed the node's commit hash, the stored result stays.
 2. If the era has ended, catch-up brings the certified commits. Otherwise the validator first asks its peers for them, up to eight times. Catch-up executes no ambiguous block without a proven commit.
 3. A stored void result is replaced only if a third of the weight has signed the commits that follow from a valid one, which the node speculates. The void result can then have had no quorum. A valid result changes only through a certificate.
+4. A power loss removes stored results, but not the units that name them. The validator then takes a block as void if its own units contradict the valid result, under the same condition.
 
 ## What remains
 
 - While under a third has signed the valid result and no quorum the void one, the absent validators decide. If they never return, the chain needs an export. `TestKnownIssueSplitWithAnAbsentValidatorWaitsForIt` shows it.
+- A result that a validator had only attested, for a block that it had not yet stored or named as finalized, is not kept.
 - Hostile validators that sign both results count toward the third of rule 3. No rule can resolve a tie without that risk.
 - The rules apply at a start. A validator that learns of the deciding signatures or certificate later needs one more restart.
 - A ledger that became durable above the wrong result, at a snapshot height, must be removed by hand. The status names that.

@@ -86,6 +86,12 @@ func hasReportedVoidBlock(n *node) bool {
 // a quorum with these four, so a restart must not change their result.
 func TestVoidResultThatMayBeCertifiedSurvivesARestart(t *testing.T) {
 	t.Parallel()
+	for _, kind := range []FaultKind{FaultKill, FaultPowerLoss} {
+		t.Run(string(kind), func(t *testing.T) { checkVoidResultSurvives(t, kind) })
+	}
+}
+
+func checkVoidResultSurvives(t *testing.T, kind FaultKind) {
 	const submitTime, restartTime, returnTime = secondEraTime, secondEraTime + 4*time.Second, secondEraTime + 12*time.Second
 	var splitHeight, restartedHeight chain.Height
 	scenario := newAmbiguousScenario(7, submitTime, listIndexes(2, 5), func(r *run) {
@@ -96,9 +102,9 @@ func TestVoidResultThatMayBeCertifiedSurvivesARestart(t *testing.T) {
 	scenario.Parameters.EraRounds, scenario.StopsAtHeal, scenario.MinDuration = 64, true, returnTime
 	scenario.Faults = []Fault{
 		{Kind: FaultPause, Nodes: []int{6}, Start: submitTime - 200*time.Millisecond, Duration: returnTime - submitTime + 200*time.Millisecond},
-		{Kind: FaultKill, Nodes: listIndexes(0, 6), Start: restartTime, Duration: time.Second},
+		{Kind: kind, Nodes: listIndexes(0, 6), Start: restartTime, Duration: time.Second},
 	}
-	requireFault(t, runChecked(t, scenario), FaultKill)
+	requireFault(t, runChecked(t, scenario), kind)
 	if splitHeight == 0 || restartedHeight != splitHeight {
 		t.Errorf("the final height rose from %d to %d without the seventh validator", splitHeight, restartedHeight)
 	}

@@ -46,7 +46,7 @@ func (p *Payload) GetBytes() []byte { return p.encoded }
 // AdoptCommit implements application.Payload.
 func (p *Payload) AdoptCommit(commit *chain.Commit) {
 	p.isTrusted = commit.OutcomeRoot != computeOutcomeRoot(commit.BlockID, make([]byte, len(p.Entries)))
-	p.hasEmptyCommit = !p.isTrusted
+	p.hasEmptyCommit = commit.OutcomeCount == 0
 }
 
 // HasAmbiguousVerdict implements application.Payload.
