@@ -31,7 +31,7 @@ func (c *Core) chooseBlockTime(parent *dag.Block) chain.Timestamp {
 }
 
 // isAheadOfClock reports whether proposal votes for a new block whose time is further ahead than its votes justify. The time
-// never moves back, so a large lead needs a majority, which rule V3 would impose on the node anyway.
+// never moves back, so a large lead also needs a majority of the active weight. One of the total would let absent validators and a few slow clocks stop the time.
 // Citations prove nothing here, because witnesses and proposals cite every valid unit.
 func (c *Core) isAheadOfClock(proposal *dag.Unit) bool {
 	block := proposal.Vote
@@ -44,7 +44,18 @@ func (c *Core) isAheadOfClock(proposal *dag.Unit) bool {
 	case block.Time <= now.Add(MaxVotedClockLead):
 		return !c.validators.ExceedsOneThird(c.sumSupportingWeight(block))
 	}
-	return 2*c.sumSupportingWeight(block) <= c.validators.TotalWeight-c.graph.GetFaultyWeight()
+	weight := c.sumSupportingWeight(block)
+	return !c.validators.ExceedsOneThird(weight) || 2*weight <= c.sumActiveWeight()
+}
+
+// sumActiveWeight returns the weight of the validators for which isActive holds in the current round.
+func (c *Core) sumActiveWeight() (weight chain.Weight) {
+	for index, validatorWeight := range c.validators.Weights {
+		if c.isActive(chain.ValidatorIndex(index), c.round) {
+			weight += validatorWeight
+		}
+	}
+	return weight
 }
 
 // hasExpiredChange reports whether proposal votes for a new block with a change that has expired by the local clock, and that no

@@ -7,7 +7,7 @@ Transfers could not expire, statements had no dates, and seven mechanisms guesse
 ## Rule
 
 A block's time is at least its parent's, and validity reads no clock. A validator confirms a new block only if its time is at most one second
-ahead of the local clock, equals the parent's, or already has enough votes: over a third of the weight for a lead of up to 5 s, and a majority beyond it. The first leader of a round uses its clock.
+ahead of the local clock, equals the parent's, or already has enough votes: over a third of the weight for a lead of up to 5 s, which beyond that must also be a majority of the active weight. The first leader of a round uses its clock.
 A backup leader repeats the parent's time, as does any leader after four rounds without a certificate.
 
 ## Options
@@ -26,7 +26,7 @@ With 2, 6 and all of 15 clocks wrong by a day in either direction, finality cont
 ## Fast clocks
 
 Over a third of the votes first sufficed for any lead, so 6 of 15 fast clocks advanced the time by a day. That cannot be undone: an earlier time would make a transfer valid again after the proof of its expiry.
-A lead above 5 s now needs a majority. Six simulations of 20 s for each row, with 15 validators and errors of a day:
+The first fix required a majority of the total weight for a lead above 5 s. Six simulations of 20 s for each row, with 15 validators and errors of a day:
 
 | fast | slow | absent | runs whose time advanced, before and now | time per block, before and now |
 | ---: | ---: | ---: | --- | --- |
@@ -40,6 +40,9 @@ A lead above 5 s now needs a majority. Six simulations of 20 s for each row, wit
 
 The cost is in the last row: rounds fail once the slow and the absent are half of the weight, instead of two-thirds. With 9 slow clocks, the time now stays behind, as it did with 10.
 Correcting the clocks ends both. The margin of 5 s spares ordinary drift that cost.
+
+That table measured rounds, and missed that the time itself stopped. An independent test showed it with one slow clock and one stopped validator of four: after a minute, no client signed a transfer.
+So the majority is now one of the *active* weight (`TestSlowClockAndAnAbsentValidatorDoNotStopTheTime`). In return, the row with 7 fast and 4 absent validators has the result of before again.
 
 **A majority is the best bound.** After a stall of a day, let the validators A have correct clocks, and a minority B clocks that are a day slow. The time must then advance.
 After a short stall, let A be a day fast and B correct. Every clock, disk and message is the same, so it advances too. Tolerating more fast clocks means that fewer than half, if slow, hold the time back.

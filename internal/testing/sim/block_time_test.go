@@ -149,3 +149,19 @@ func TestLimitFastClocksOfAMajorityAdvanceTheTime(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSlowClockAndAnAbsentValidatorDoNotStopTheTime(t *testing.T) {
+	t.Parallel()
+	const duration = 40 * time.Second
+	scenario := NewScenario(1, 4)
+	scenario.Parameters.EraRounds, scenario.EraChanges, scenario.StopsAtHeal = 256, 0, true
+	scenario.Nodes[0].ClockError = -day
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: secondEraTime, Duration: duration}}
+	var lag time.Duration
+	scenario.script = func(r *run) {
+		r.runAt(duration, func() { lag = r.nodes[1].getWallTime().ToTime().Sub(r.nodes[1].store.GetLastCommit().Time.ToTime()) })
+	}
+	if requireFault(t, runChecked(t, scenario), FaultKill); lag <= 0 || lag > 10*time.Second {
+		t.Errorf("the time of the last block lags by %s, expected at most 10s", lag)
+	}
+}
