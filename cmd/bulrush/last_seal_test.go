@@ -1,12 +1,18 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -17,7 +23,7 @@ func TestPaymentsOfAnExportedChainAreResolvedWithItsLastSeal(t *testing.T) {
 	w.writeFile("accounts.csv", fmt.Sprintf("address,balance\n%s,%d\n%s,1000\n", payer, initialBalance, payee))
 	// With this window, no block seals the transfer before the export.
 	processes := w.launchNetwork("first", "accounts.csv --expiry-window-seconds 3600", 0)
-	w.runCommand("transfer --node %s --key payer.key --to %s --amount 5000 --payment-file paid.json --timeout %s", w.getURL(0), payee, testTimeout)
+	paidOutput := w.runCommand("transfer --node %s --key payer.key --to %s --amount 5000 --payment-file paid.json --timeout %s", w.getURL(0), payee, testTimeout)
 	w.stopProcess(processes[0])
 
 	paid, err := client.NewFileStore(w.getPath("paid.json")).Load(t.Context())
@@ -48,18 +54,26 @@ func TestPaymentsOfAnExportedChainAreResolvedWithItsLastSeal(t *testing.T) {
 	const resolve = "resolve %s --seal %s --genesis %s/genesis.json"
 	for name, expected := range map[string]string{
 		"pending.json": "expired: the chain was exported", "scheduled.json": "expired: the chain was exported",
-		"earlier.json": "unknown: pruned", "foreign.json": "but the seal is for chain", "absent.json": "is missing or empty",
+		"earlier.json": "expired: the chain was exported", "foreign.json": "but the seal is for chain", "absent.json": "is missing or empty",
 		"edited.json": "the stored transfer is damaged",
 	} {
 		w.requireFailure(expected, resolve, name, "export.csv.seal", "second")
 	}
 	requireMatch(t, w.runCommand(resolve, "paid.json", "export.csv.seal", "second"), "final in the export: applied at height")
+	timeAndFee := requireMatch(t, paidOutput, `time \S+\nfee [1-9]\d*`)[0]
+	requireMatch(t, w.runCommand(resolve, "paid.json", "export.csv.seal", "second"), regexp.QuoteMeta(timeAndFee)+`\b`)
 	seal, err := os.ReadFile(w.getPath("export.csv.seal"))
 	testutil.RequireNoError(t, err)
-	// Without its blocks, a seal has the format of an earlier release.
+	// Without its fees and blocks, a seal has the format and the root of an earlier release.
 	keyOffset := len(seal) - transfer.KeySize
 	w.writeFile("keys.seal", "bulrush seal 1\n"+string(seal[len("bulrush seal 2\n"):][:len(client.Hash{})+transfer.KeySize])+string(seal[keyOffset:]))
-	w.requireFailure("unknown: ordered", resolve, "paid.json", "keys.seal", "second")
+	document, _, err := genesis.LoadDocument(w.getPath("second/genesis.json"))
+	testutil.RequireNoError(t, err)
+	read, err := proof.ReadLastSeal(bytes.NewReader(seal), document.PredecessorSealRoot, document.PredecessorCommit.Hash)
+	testutil.RequireNoError(t, errors.Join(err, os.Mkdir(w.getPath("earlier"), 0o700)))
+	w.writeFile("earlier/genesis.json", strings.Replace(w.readFile("second/genesis.json"), exported[2], read.Seal.GetRoot().String(), 1))
+	w.requireFailure("unknown: ordered", resolve, "paid.json", "keys.seal", "earlier")
+	w.requireFailure("unknown: pruned", resolve, "earlier.json", "keys.seal", "earlier")
 	w.writeFile("omitting.seal", string(seal[:keyOffset]))
 	w.requireFailure("damaged or belongs to another export", resolve, "paid.json", "omitting.seal", "second")
 	w.requireFailure("not the seal of an export", resolve, "paid.json", "export.csv", "second")

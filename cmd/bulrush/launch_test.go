@@ -144,13 +144,14 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 	// The first line states the height, and the nodes may have stopped a few empty blocks apart.
-	origin, rows, _ := strings.Cut(string(exports[0]), "\n")
+	_, rows, _ := strings.Cut(string(exports[0]), "\n")
 	if _, otherRows, _ := strings.Cut(string(exports[1]), "\n"); rows != otherRows {
 		t.Errorf("exports differ:\n%s\n%s", exports[0], exports[1])
 	}
 
+	highestIndex, accountList := w.selectHighestExport(0, 1)
+	origin, _, _ := strings.Cut(string(exports[highestIndex]), "\n")
 	stated := regexp.MustCompile(`height=(\d+) commit_hash=(\w+)`).FindStringSubmatch(origin)
-	_, accountList := w.selectHighestExport(0, 1)
 	w.launchNetwork("second", accountList, 0, 1, 4, 5)
 	w.waitForBalance(w.getURL(4), payee, initialBalance-3)
 	// A rerun of a payment of the exported chain must not pay again.
@@ -160,11 +161,11 @@ func TestExportFromHaltedNetworkLaunchesNewGenesis(t *testing.T) {
 
 	w.writeFile("third.json", w.runCommand("genesis register --key 0.key --chain third --name a --address %s", w.getAddress(0, 0)))
 	const build = "genesis build --chain third --out third third.json --accounts "
-	w.writeFile("cut.csv", string(exports[0][:len(exports[0])-2]))
-	w.requireFailure("export is truncated", build+"cut.csv --commit-hash %s --accept-risk", stated[2])
+	w.writeFile("cut.csv", string(exports[highestIndex][:len(exports[highestIndex])-2]))
+	w.requireFailure("export is truncated", build+"cut.csv --commit-hash %s --other-export export-%d.csv", stated[2], 1-highestIndex)
 	w.requireFailure("an export needs --commit-hash", build+"export-0.csv")
 	w.requireFailure("export is of chain first at height", build+"export-0.csv --commit-hash %064d", 1)
-	output := w.runCommand(build+"export-0.csv --commit-hash %s --accept-risk", stated[2])
+	output := w.runCommand(build+"%s", accountList)
 	if !strings.Contains(output, fmt.Sprintf("height       %s\ncommit hash  %s\n", stated[1], stated[2])) {
 		t.Errorf("the build does not print the origin %q:\n%s", origin, output)
 	}

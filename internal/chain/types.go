@@ -87,6 +87,9 @@ const (
 // DomainRelay is that of a message between validators that takes a relay.
 const DomainRelay Domain = 48
 
+// DomainLastSeal is that of the root of an export's seal.
+const DomainLastSeal Domain = 49
+
 // HashParts returns the SHA-256 digest of domain followed by parts.
 func HashParts(domain Domain, parts ...[]byte) Hash {
 	buffer := append(make([]byte, 0, 256), domain)

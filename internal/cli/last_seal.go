@@ -34,13 +34,16 @@ func (i *invocation) resolveWithLastSeal(path, sealPath string) error {
 	return i.printResult(result, buildTransferOutput(&client.Network{ChainID: seal.ChainID}, result))
 }
 
-// resolveTransferWithSeal returns the result of a transfer of the seal's chain. It has no threshold, time or fee.
+// resolveTransferWithSeal returns the result of a transfer of the seal's chain. It has no threshold.
 func resolveTransferWithSeal(seal *proof.LastSeal, signed client.Transfer) client.Result {
 	result := client.Result{ID: signed.ComputeID(seal.ChainID), Transfer: signed, Status: client.StatusUnknown}
 	block, index := seal.FindOutcome(result.ID)
 	switch isCovered, isOrdered := seal.LookupTransfer(signed.ExpiresAt, result.ID); {
 	case block != nil:
 		result.Status, result.Outcome, result.Height, result.Index = client.StatusFinal, block.Outcomes[index], block.Commit.Height, uint32(index)
+		if block.Commit.IsExtended {
+			result.Time, result.Fee = block.Commit.Time.ToTime(), seal.Fees[block.Commit.Epoch]
+		}
 	case !isCovered:
 		result.Reason, result.Err = client.ReasonPruned, errors.New("a block before the export has sealed the transfer; "+oldNodeAdvice)
 	case isOrdered:

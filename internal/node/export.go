@@ -81,7 +81,7 @@ func ExportAccounts(homeDirectory, outputPath string, isDraft bool) (summary gen
 	}
 	// A draft has no seal, because its chain can still order transfers.
 	if commit.IsExtended && !isDraft {
-		if summary.SealRoot, err = exported.writeLastSeal(outputPath+SealFileSuffix, chainID); err != nil {
+		if summary.SealRoot, err = exported.writeLastSeal(outputPath+SealFileSuffix, opened.Network); err != nil {
 			return summary, err
 		}
 	}

@@ -27,7 +27,9 @@ const (
 // exportedState is the state after the last block of an export.
 type exportedState struct {
 	ledger *ledger.Ledger
-	store  *blockstore.Store
+	// storedLedger is the state after the last block of store.
+	storedLedger *ledger.Ledger
+	store        *blockstore.Store
 	// records are the exported blocks above store.
 	records []*blockstore.Record
 	// directory is set if ledger is a copy.
@@ -36,7 +38,7 @@ type exportedState struct {
 
 // executeSupportedBlocks executes blocks in a copy of the ledger. They need not be final, so the home must not serve them.
 func executeSupportedBlocks(state *chainState, blocks []replica.SupportedBlock) (*exportedState, error) {
-	exported, directory := &exportedState{ledger: state.ledger, store: state.store.Load()}, state.home.GetPath(exportLedgerDirectory)
+	exported, directory := &exportedState{ledger: state.ledger, storedLedger: state.ledger, store: state.store.Load()}, state.home.GetPath(exportLedgerDirectory)
 	if err := os.RemoveAll(directory); err != nil || len(blocks) == 0 {
 		return exported, err
 	}
@@ -76,13 +78,21 @@ func (s *exportedState) listAncestors() (hashes []chain.Hash) {
 }
 
 // writeLastSeal seals all remaining expiry times of the exported chain, and returns the root.
-func (s *exportedState) writeLastSeal(path string, chainID chain.Hash) (chain.Hash, error) {
+func (s *exportedState) writeLastSeal(path string, network *chain.Network) (chain.Hash, error) {
 	keys, err := s.ledger.ListUnsealedKeys()
 	if err != nil {
 		return chain.Hash{}, err
 	}
-	seal := proof.BuildLastSeal(chainID, transfer.GetSealEnd(new(s.ledger.GetLastCommit())), keys)
-	if seal.Blocks, err = s.listLastBlocks(); err != nil {
+	commit := s.ledger.GetLastCommit()
+	seal := proof.BuildLastSeal(network.ChainID, transfer.GetSealEnd(&commit), keys)
+	for epoch := network.GetLatest().FindByHeight(commit.Height); epoch != nil; epoch = epoch.Previous {
+		seal.Fees = append(seal.Fees, epoch.Parameters.TransferFee)
+	}
+	slices.Reverse(seal.Fees)
+	if seal.Blocks, err = s.listLastBlocks(); err == nil {
+		err = s.addSegments(network, seal.Blocks)
+	}
+	if err != nil {
 		return chain.Hash{}, err
 	}
 	return seal.GetRoot(), fileio.WriteAtomically(path, seal.WriteFile)
@@ -115,4 +125,55 @@ func (s *exportedState) listLastBlocks() (blocks []proof.SealedBlock, _ error) {
 	}
 	slices.Reverse(blocks)
 	return blocks, nil
+}
+
+// addSegments gives each of blocks the content of its own seal, unless a block with one of those keys is pruned.
+func (s *exportedState) addSegments(network *chain.Network, blocks []proof.SealedBlock) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	parent := s.store.GetLastCommit()
+	if height := blocks[0].Commit.Height - 1; height == 0 {
+		parent = network.GetGenesisCommit()
+	} else if record := s.findRecord(height); record != nil {
+		parent = record.Commit
+	} else if height != parent.Height {
+		parent, blocks = blocks[0].Commit, blocks[1:]
+	}
+	start := transfer.GetSealEnd(&parent)
+	keys, err := s.listOrderedKeys(network, transfer.KeyRange{Start: start, End: transfer.GetSealEnd(new(s.ledger.GetLastCommit()))})
+	if err != nil {
+		return err
+	}
+	for index := range blocks {
+		block := &blocks[index]
+		end := transfer.GetSealEnd(&block.Commit)
+		keyCount, _ := slices.BinarySearchFunc(keys, end, transfer.CompareKeys)
+		segment := &transfer.Segment{KeyRange: transfer.KeyRange{Start: start, End: end}, Keys: keys[:keyCount]}
+		if block.MatchesSegment(network.ChainID, segment) {
+			block.Segment = segment
+		}
+		start, keys = end, keys[keyCount:]
+	}
+	return nil
+}
+
+// listOrderedKeys returns, in ascending order, the keys in keyRange that a readable block or the replay set of s.storedLedger has.
+func (s *exportedState) listOrderedKeys(network *chain.Network, keyRange transfer.KeyRange) ([]transfer.Key, error) {
+	keys, err := s.storedLedger.ListUnsealedKeys()
+	if err != nil {
+		return nil, err
+	}
+	keys = slices.DeleteFunc(keys, func(key transfer.Key) bool { return !keyRange.Contains(key) })
+	for height := s.ledger.GetLastCommit().Height; height > 0; height-- {
+		record := s.findRecord(height)
+		if record == nil || network.PrecedesWindow(&record.Commit, keyRange.Start.ExpiresAt) {
+			break
+		}
+		if keys, err = s.ledger.AppendOrderedKeys(keys, keyRange, record.Payload, record.Outcomes); err != nil {
+			return nil, fmt.Errorf("decode block %d: %w", height, err)
+		}
+	}
+	slices.SortFunc(keys, transfer.CompareKeys)
+	return slices.Compact(keys), nil
 }

@@ -1,16 +1,21 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/consensus"
+	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
@@ -25,7 +30,15 @@ func (n *testNode) exportAndRetire(t *testing.T) (summary genesis.Export, path s
 	return summary, path, err
 }
 
-// truncateLogAfterVote ends the log with the first units that follow its first payload.
+func readSealFile(t *testing.T, exportPath string, summary genesis.Export) *proof.LastSeal {
+	file, err := os.Open(exportPath + SealFileSuffix)
+	testutil.RequireNoError(t, err)
+	seal, err := proof.ReadLastSeal(file, summary.SealRoot, summary.CommitHash)
+	testutil.RequireNoError(t, errors.Join(err, file.Close()))
+	return seal
+}
+
+// truncateLogAfterVote ends the log with the first units that follow its last payload.
 func (n *testNode) truncateLogAfterVote(t *testing.T) {
 	const recordPayload = 3
 	var records [][]byte
@@ -34,7 +47,10 @@ func (n *testNode) truncateLogAfterVote(t *testing.T) {
 		return nil
 	})
 	testutil.RequireNoError(t, err)
-	payloadIndex := slices.IndexFunc(records, func(record []byte) bool { return record[0] == recordPayload })
+	payloadIndex := len(records) - 1
+	for records[payloadIndex][0] != recordPayload {
+		payloadIndex--
+	}
 	voteIndex := payloadIndex + slices.IndexFunc(records[payloadIndex:], func(record []byte) bool { return record[0] == consensus.FirstRecordKind })
 	testutil.RequireNoError(t, errors.Join(log.Rotate(records[:voteIndex+1]...), log.Close(), home.ConfirmMove(n.directory)))
 	n.removeMarkers(t)
@@ -51,10 +67,7 @@ func TestExportIncludesABlockThatAnotherNodeCanHaveReported(t *testing.T) {
 		if summary.Height != result.Height || summary.FinalHeight >= result.Height || summary.Accounts.Count != 3 || summary.Retirement.Weight != 1 {
 			t.Fatalf("the export is %+v, expected the weight 1 and the account that the unfinalized block %d creates", summary, result.Height)
 		}
-		file, err := os.Open(path + SealFileSuffix)
-		testutil.RequireNoError(t, err)
-		seal, err := proof.ReadLastSeal(file, summary.SealRoot, summary.CommitHash)
-		testutil.RequireNoError(t, errors.Join(err, file.Close()))
+		seal := readSealFile(t, path, summary)
 		_, isOrdered := seal.LookupTransfer(result.Transfer.ExpiresAt, result.ID)
 		if block, index := seal.FindOutcome(result.ID); !isOrdered || block == nil || block.Outcomes[index] != transfer.Applied {
 			t.Errorf("the seal has the transfer: %t, in block %+v, expected it to be applied", isOrdered, block)
@@ -132,4 +145,62 @@ func TestHomeThatHasNeverSignedExportsNoWeight(t *testing.T) {
 			t.Errorf("isStarted is %t: the export has weight %d and error %v, expected neither", isStarted, summary.Retirement.Weight, err)
 		}
 	}
+}
+
+// One of the last blocks, of which the very last is not final, has sealed an ordered transfer.
+func TestSealOfAnExportHasTheExpiriesOfItsLastBlocks(t *testing.T) {
+	t.Parallel()
+	var sealed client.Result
+	only, last := createHomeWithUnsyncedTransfer(t, func(only *testNode) {
+		wallet := only.newClient(t, "http", nil).NewWallet(only.key.ToEd25519())
+		testutil.WaitUntil(t, testTimeout, "a transfer is final before its expiry", func() bool {
+			payment := client.Payment{Recipient: keys.Generate().GetPublicKey(), Amount: 5000, ExpiresIn: 2 * time.Second}
+			sealed, _ = wallet.SendPayment(t.Context(), payment, client.SubmitOptions{Timeout: testTimeout})
+			return sealed.Status == client.StatusFinal
+		})
+		time.Sleep(time.Until(sealed.Transfer.GetExpiryTime()) + time.Second)
+	})
+	only.truncateLogAfterVote(t)
+	summary, path, err := only.exportAndRetire(t)
+	testutil.RequireNoError(t, err)
+	seal, expiresAt := readSealFile(t, path, summary), sealed.Transfer.ExpiresAt
+	if summary.FinalHeight >= last.Height || seal.Start.ExpiresAt <= expiresAt {
+		t.Fatalf("the export is %+v, expected the unfinalized block %d and a sealed expiry %d", summary, last.Height, expiresAt)
+	}
+	if _, isOrdered := seal.LookupTransfer(expiresAt, sealed.ID); !isOrdered {
+		t.Error("the seal lacks the ordered transfer")
+	}
+	for second := expiresAt - 1; second <= seal.Start.ExpiresAt; second++ {
+		if isCovered, isOrdered := seal.LookupTransfer(second, chain.Hash{1}); !isCovered || isOrdered {
+			t.Errorf("an unordered transfer with expiry %d has isCovered %t and isOrdered %t, expected only isCovered", second, isCovered, isOrdered)
+		}
+	}
+}
+
+// Histories and deposit streams have only blocks with a proof, and an exported block may have none.
+func TestKnownIssueHistoryLacksTheLastExportedBlocks(t *testing.T) {
+	t.Parallel()
+	only, result := createHomeWithUnsyncedTransfer(t)
+	only.truncateLogAfterVote(t)
+	summary, _, err := only.exportAndRetire(t)
+	if err != nil || summary.Height < result.Height {
+		t.Fatalf("the export has height %d and error %v, expected block %d", summary.Height, err, result.Height)
+	}
+	only.settings.Storage.Archive = true
+	defer only.startNode(t)()
+	only.waitForMetricsPage(t, "/readyz", http.StatusServiceUnavailable, "retired")
+	nodeClient := only.newClient(t, "http", nil)
+	for _, err := range nodeClient.StreamBlocks(t.Context(), client.BlockRange{From: 1, To: 1}) {
+		testutil.RequireNoError(t, err)
+	}
+	request := client.HistoryRequest{Address: result.Transfer.Recipient, ToHeight: result.Height}
+	testutil.ExpectFailure(t, "without a halt, histories end below the export", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		page, err := nodeClient.ListAccountTransfers(ctx, request)
+		if err == nil && len(page.Entries) == 0 {
+			return fmt.Errorf("the history ends at height %d without the transfer of block %d", page.FinalHeight, result.Height)
+		}
+		return err
+	})
 }

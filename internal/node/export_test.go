@@ -28,12 +28,15 @@ func (n *testNode) readStoredHeight(t *testing.T) chain.Height {
 
 // createHomeWithUnsyncedTransfer returns a stopped validator whose store has lost the block of a final transfer.
 // A power loss cannot take a block of an earlier era, so the transfer follows the grant of the lease, which ends one.
-func createHomeWithUnsyncedTransfer(t *testing.T) (*testNode, client.Result) {
+func createHomeWithUnsyncedTransfer(t *testing.T, earlierSteps ...func(*testNode)) (*testNode, client.Result) {
 	parameters := chain.GetDefaultParameters()
 	parameters.EraRounds = 2048
 	only := createNodesWithParameters(t, []chain.Weight{1}, parameters)[0]
 	stopNode := only.startNode(t)
 	only.waitForRole(t, "holder", 0)
+	for _, runStep := range earlierSteps {
+		runStep(only)
+	}
 	activePath := only.getBlockFilePath("0000000000000001.active")
 	syncedBlocks, err := os.ReadFile(activePath)
 	testutil.RequireNoError(t, err)

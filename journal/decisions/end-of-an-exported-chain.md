@@ -19,6 +19,7 @@ Those homes are retired, so the same third also keeps every later block from a q
 | Tell standbys of the retirement | One that is off or cut off never hears it, and peers of the last release refuse a new message. |
 
 An exported block that was never final does no harm: it extends all final ones, so the new chain is a continuation that the old one could have had. No node proves it, so the seal has the outcomes of the last blocks, under the commit hash in the genesis.
+It also has the keys that those blocks sealed, under their seal roots. Starting its own range earlier would not work: homes of one height have different final heights, and must state one root. No commit states the fee, so that root covers the fee of each epoch.
 
 **Standbys.** Only the home that owns a key's lease counts. An export states its era, and the chosen one the last era in which a lease or the set changed; an export from before that does not count.
 A stalled chain moves no lease, so standbys and copies stay silent. If the last block ends its era without a certificate, a lost node may hold one, so the third is needed in both eras. An export states both weights: one weight scaled to the lower share was rounded to 0 after a removal.
@@ -30,5 +31,7 @@ Exporting the support of the whole rebuilt DAG would also be correct, but gains 
 
 - With over two-thirds of the homes lost, no correct export exists: the lost ones were a quorum. `--accept-risk` then builds without the seal root, so no payment is called expired.
 - The same flag is the only way if the remaining third is split over two branches, or over both sides of an uncertified block that moves a lease. Either branch can then be the final one.
+- Without a halt, histories and deposit streams lack the exported blocks that have no certificate (`TestKnownIssueHistoryLacksTheLastExportedBlocks`). Their entries need a quorum's proof, which may never have existed and which retired homes cannot sign.
+  A fix needs another source of trust in every client: the successor's genesis, and a seal with whole transfers. It is not built.
 - A hostile exporter can state a lower block. The argument needs a third of *honest* weight, so every further export adds margin. Statements are not signed by the old keys, which would not stop that.
 - A disk image of a home, a false `confirm-moved-home` and an accepted rebuild can sign again, as they can at any time.
