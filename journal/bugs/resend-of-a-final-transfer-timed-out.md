@@ -15,3 +15,5 @@ The timeout ends a wait for a threshold, a rebuild or the index. A search that w
 **Cost.** A start takes longer by the reading of those blocks, which used to compete with the first rounds.
 
 **Tests.** `TestResendIsFinalDirectlyAfterAStart`, `TestResendIsFinalWhileTheIndexSyncsAFile`, `TestSlowSearchMayExceedTheTimeoutOfAResendBriefly`.
+
+**Rerun.** `random` and `validator-changes` ran with seed 846387244 for both builds at once, on four cores. The earlier build had one violation in each, at a restarted node, and 99 and 89 further timeouts that the checker only notes. This one had neither.
