@@ -41,9 +41,19 @@ func (r *Replica) sendLeaseRequest(request *chain.LeaseRequest, peerCount int) {
 		r.sendToNextLeaders(request)
 		return
 	}
-	peers := r.listRecipients()
+	// A standby proposes nothing. The others come first, and not alone, because the known leases may be outdated.
+	var peers, standbys []chain.ValidatorIndex
+	for _, peer := range r.listRecipients() {
+		if r.config.Connections.ReachesOnlyStandby(transport.PeerID(peer)) {
+			standbys = append(standbys, peer)
+		} else {
+			peers = append(peers, peer)
+		}
+	}
+	lacksHolders := len(peers) < r.validators.Len()-1
+	peers = append(peers, standbys...)
 	for index, peer := range peers[:min(peerCount, len(peers))] {
-		mustForward := index < leaseForwarderCount && len(peers) < r.validators.Len()-1
+		mustForward := index < leaseForwarderCount && lacksHolders
 		r.sendMessage(peer, r.era, &wire.LeaseRequest{Request: request, MustForward: mustForward})
 	}
 }

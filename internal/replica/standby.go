@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -8,7 +9,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
-// standbyMode is active while most connected peers have their validator connection to another process
+// standbyMode is active while most connected lease holders have their validator connection to another process
 // of this key. The node then gets no units, and follows certified blocks as an observer does.
 type standbyMode struct {
 	isActive bool
@@ -48,19 +49,34 @@ func (r *Replica) updateStandbyMode() {
 	}
 	r.standby.checkAt = r.now + linkCheckInterval
 	r.discardIsolatedDAG(r.self)
-	var standbyWeight, validatorWeight chain.Weight
+	var all, holders connectionWeights
 	for index, weight := range r.validators.Weights {
-		if peer := chain.ValidatorIndex(index); r.isConnected(peer) {
-			validatorWeight += weight
-		} else if r.isReachable(peer) {
-			standbyWeight += weight
+		peer := chain.ValidatorIndex(index)
+		if !r.isReachable(peer) {
+			continue
 		}
-		if 2*max(validatorWeight, standbyWeight) > r.validators.TotalWeight {
+		isConnected := r.isConnected(peer)
+		if all.addWeight(isConnected, weight); !r.config.Connections.ReachesOnlyStandby(transport.PeerID(peer)) {
+			holders.addWeight(isConnected, weight)
+		}
+		if 2*max(holders.validator, holders.standby) > r.validators.TotalWeight {
 			break
 		}
 	}
-	if standbyWeight != validatorWeight {
-		r.setStandbyMode(standbyWeight > validatorWeight)
+	// Other standbys have no units to send, so their connections only break a tie.
+	if order := cmp.Or(cmp.Compare(holders.standby, holders.validator), cmp.Compare(all.standby, all.validator)); order != 0 {
+		r.setStandbyMode(order > 0)
+	}
+}
+
+// connectionWeights sums the peers that give this process the connection of a validator, and that of a standby.
+type connectionWeights struct{ validator, standby chain.Weight }
+
+func (w *connectionWeights) addWeight(isValidator bool, weight chain.Weight) {
+	if isValidator {
+		w.validator += weight
+	} else {
+		w.standby += weight
 	}
 }
 

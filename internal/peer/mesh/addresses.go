@@ -19,6 +19,7 @@ import (
 // Addresses travel off the chain, because a stalled chain may need them. A validator sends its signed record in
 // each hello. Every node also sends the hash of its records to one peer after another, which responds with all of
 // its own if they differ. So a record reaches the nodes that its validator cannot dial, without a broadcast.
+// Among the processes of one key, only the one that claims the lease replaces a later record, so the latest becomes its own.
 
 const (
 	maxVersionLength     = 64
@@ -73,7 +74,9 @@ func decodeAddressRecords(encoded []byte) (records []*addressRecord, _ error) {
 // addressState belongs to Mesh.mutex.
 type addressState struct {
 	// addressRecords holds the latest record of each validator's key.
-	addressRecords     map[chain.PublicKey]*addressRecord
+	addressRecords map[chain.PublicKey]*addressRecord
+	// ownRecord is the one in this validator's hellos. A standby's is not the latest of its key.
+	ownRecord          *addressRecord
 	lastAddressRequest time.Duration
 	// addressDigest is the result of getAddressDigest for digestNetwork, which is nil after a change of a record.
 	addressDigest [sha256.Size]byte
@@ -89,7 +92,18 @@ func (m *Mesh) signOwnRecord(sequence uint64) {
 		record.version = m.config.Version
 	}
 	record.signature = m.config.Key.Sign(record.buildSigningMessage(m.config.Network.ChainID))
-	m.addressRecords[record.key], m.digestNetwork = record, nil
+	m.addressRecords[record.key], m.ownRecord, m.digestNetwork = record, record, nil
+}
+
+// renewOwnRecord makes this process's record the latest of its key, unless the process is a standby. The other record
+// is a standby's, or that of an earlier process with a later clock. The caller holds m.mutex.
+func (m *Mesh) renewOwnRecord() {
+	if m.isObserver() || (!m.identity.HasOverride && m.identity.LacksLease(m.getPeers()[m.selfIndex].leaseHolder)) {
+		return
+	}
+	if latest := m.addressRecords[m.config.Key.GetPublicKey()]; latest != m.ownRecord {
+		m.signOwnRecord(min(latest.sequence, math.MaxUint64-1) + 1)
+	}
 }
 
 // GetVersion returns the release that the validator with key states, or "".
@@ -203,12 +217,11 @@ func (m *Mesh) storeAddressRecord(record *addressRecord) *peer {
 	if !m.isNewRecord(record) {
 		return nil
 	}
+	m.addressRecords[record.key], m.digestNetwork = record, nil
 	if !m.isObserver() && record.key == m.config.Key.GetPublicKey() {
-		// An earlier process had a later clock.
-		m.signOwnRecord(min(record.sequence, math.MaxUint64-1) + 1)
+		m.renewOwnRecord()
 		return nil
 	}
-	m.addressRecords[record.key], m.digestNetwork = record, nil
 	index, _ := m.getNetwork().Validators.FindIndex(record.key)
 	return m.findPeer(transport.PeerID(index))
 }
@@ -216,7 +229,9 @@ func (m *Mesh) storeAddressRecord(record *addressRecord) *peer {
 // learnAddress makes address the one at which target is dialed. The caller holds m.mutex.
 func (m *Mesh) learnAddress(target *peer, address string, mayBeLocal bool) {
 	if address != target.address.HostPort && target.acceptsAddress(address, mayBeLocal) {
-		target.address.HostPort = address
+		if target.address.HostPort = address; target.reachesOnlyStandby() {
+			target.failureCount = min(target.failureCount, 1)
+		}
 		m.reportAddress(target)
 	}
 }

@@ -176,7 +176,7 @@ func (m *Mesh) sendHello(link *connection) error {
 	link.localIdentity = m.identity
 	sent := hello{identity: link.localIdentity, session: m.session}
 	if !m.isObserver() {
-		sent.record = string(m.addressRecords[m.config.Key.GetPublicKey()].appendRecord(nil))
+		sent.record = string(m.ownRecord.appendRecord(nil))
 	}
 	m.mutex.Unlock()
 	_, err := link.tls.Write(sent.encodeFrame())

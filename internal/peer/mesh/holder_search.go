@@ -57,7 +57,8 @@ func (m *Mesh) reportAddress(target *peer) {
 // so the latest one may be a standby's.
 func (p *peer) selectDialAddress() string {
 	preferred, alternative := p.address.HostPort, cmp.Or(p.holderAddress, p.address.HostPort)
-	if p.reachesOnlyStandby() {
+	// A former holder can remain as a standby at its address.
+	if link := p.connection.Load(); link != nil && link.lacksLease.Load() && link.remoteAddress != alternative {
 		preferred, alternative = alternative, preferred
 	}
 	switch p.failureCount % registeredDialPeriod {

@@ -87,3 +87,32 @@ func TestHoldersReconnectAlthoughStandbysHaveTheirSlots(t *testing.T) {
 		t.Error("a holder counts as a standby")
 	}
 }
+
+func TestOnlyTheLeaseHolderReplacesALaterRecordOfItsKey(t *testing.T) {
+	t.Parallel()
+	f, own := newFixture(t, 2), newIdentity(1, 1)
+	process := f.startHome(f.buildConfig(0), 0, f.listeners[0], own, []transport.Identity{newIdentity(3, 3), {}})
+	later := &addressRecord{key: process.config.Key.GetPublicKey(), sequence: 1 << 60, address: "192.0.2.1:1"}
+	process.mutex.Lock()
+	if process.storeAddressRecord(later); process.addressRecords[later.key] != later || process.ownRecord.address == later.address {
+		t.Errorf("the standby offers %+v and has %+v in its hello, expected the later record and its own", process.addressRecords[later.key], process.ownRecord)
+	}
+	process.mutex.Unlock()
+	process.SetLeaseHolders([]transport.Identity{own, {}})
+	process.mutex.Lock()
+	defer process.mutex.Unlock()
+	if latest := process.addressRecords[later.key]; latest.sequence <= later.sequence || latest.address != f.listeners[0].Addr().String() {
+		t.Errorf("the new holder offers %+v, expected its own address with a later sequence", latest)
+	}
+}
+
+func TestHolderSearchPrefersAnotherAddressThanTheStandbys(t *testing.T) {
+	t.Parallel()
+	const formerAddress, latestAddress = "192.0.2.1:1", "192.0.2.2:1"
+	target, link := &peer{}, &connection{remoteAddress: formerAddress}
+	target.address.HostPort, target.holderAddress, target.failureCount = latestAddress, formerAddress, 1
+	link.lacksLease.Store(true)
+	if target.connection.Store(link); target.selectDialAddress() != latestAddress {
+		t.Errorf("the next dial goes to %s, expected %s", target.selectDialAddress(), latestAddress)
+	}
+}

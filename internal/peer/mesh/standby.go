@@ -58,6 +58,7 @@ func (m *Mesh) SetLeaseHolders(holders []transport.Identity) {
 		m.getPeers()[index].leaseHolder = holder
 		m.classifyProcess(m.getPeers()[index])
 	}
+	m.renewOwnRecord()
 	sendSignal(m.maintenanceSignal)
 }
 

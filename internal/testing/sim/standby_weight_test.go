@@ -255,3 +255,27 @@ func TestFormerHolderYieldsToAConfirmedHome(t *testing.T) {
 		h.addStep(15*time.Second, h.requireRole(h.second, signing.StateHolder))
 	}))
 }
+
+// The second home of validator 0 reaches one holder, which treats it as a standby, and two standbys, which do not.
+func TestStandbyBesideOtherStandbysFollowsTheChain(t *testing.T) {
+	t.Parallel()
+	scenario := newRebuildScenario(1, 4)
+	scenario.Parameters.EraRounds = 400
+	standbys, second := scenario.addStandbys(2, 3), scenario.AddSecondHome(0)
+	scenario.Faults = append(scenario.Faults,
+		Fault{Kind: FaultPartition, Nodes: []int{second}, Bridges: append(standbys, 1), Start: time.Second, Duration: 25 * time.Second},
+		Fault{Kind: FaultPartition, Nodes: standbys, Bridges: []int{1, 2, 3, second}, Start: time.Second, Duration: 25 * time.Second})
+	scenario.script = func(r *run) {
+		subject := r.nodes[second]
+		r.runAt(5*time.Second, func() { subject.startSecondHome(FaultRunStandby) })
+		r.runAt(25*time.Second, func() {
+			if r.nodes[standbys[0]].findPeerNode(0) != subject || r.nodes[standbys[1]].findPeerNode(0) != subject || r.nodes[1].findPeerNode(0) == subject {
+				t.Fatal("expected the connection of validator 0 at both standbys, and not at validator 1")
+			}
+			if height, expected := subject.store.GetLastCommit().Height, r.nodes[1].store.GetLastCommit().Height; height+10 < expected {
+				t.Errorf("the second home is at height %d, expected about %d", height, expected)
+			}
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultPartition)
+}
