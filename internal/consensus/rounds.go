@@ -39,6 +39,9 @@ type roundState struct {
 	hasHedged bool
 	// recoveryEndRound is the first round that may be idle again after a stall or a restart.
 	recoveryEndRound chain.Round
+	// firstChangeRound is the first round for a membership change after a stall or a restart. Rounds do not
+	// advance in a stall, so a validator that has failed before it counts as active until then.
+	firstChangeRound chain.Round
 
 	// highestRound is the highest round of an accepted unit.
 	highestRound chain.Round
@@ -90,6 +93,7 @@ func (c *Core) resumeRounds() {
 }
 
 func (c *Core) beginRecoveryRounds() {
+	c.firstChangeRound = c.round + dag.ActiveRounds
 	if c.config.Timing.IdleRound > maxRecoveryIdleRound {
 		c.recoveryEndRound = c.round + recoveryRoundCount
 	}

@@ -37,7 +37,9 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 			Rules: start.Rules, Complaints: c.limitComplaints(parent, round, c.listComplaints(round)),
 			Time: c.chooseBlockTime(parent), LeaseRequests: parent.Leases.SelectRequests(c.config.Host.ListLeaseRequests()),
 		}
-		c.graph.AddChanges(panorama, block, c.config.Host.ListChanges())
+		if round >= c.firstChangeRound {
+			c.graph.AddChanges(panorama, block, c.config.Host.ListChanges())
+		}
 		if _, err := c.graph.SetEraEnd(panorama, block, !c.isVerdictPending(parent) && !c.awaitsResumedValidators(parent, block)); err != nil {
 			c.haltCore(fmt.Sprintf("own block is not valid: %v", err))
 			return nil

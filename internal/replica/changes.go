@@ -71,6 +71,22 @@ func (p *changePool) findChange(encoded []byte) *pendingChange {
 	return p.pending[index]
 }
 
+// findRival returns the pending change with the authority of change, or nil.
+func (p *changePool) findRival(change *membership.Change) *pendingChange {
+	index := slices.IndexFunc(p.pending, func(held *pendingChange) bool { return held.ValidatorKey == change.ValidatorKey })
+	if index < 0 {
+		return nil
+	}
+	return p.pending[index]
+}
+
+// isSuperseded reports whether a change from a validator must not replace its rival. Their expiries order
+// them at every node alike, since a validator that was disconnected still offers a replaced change.
+func (p *changePool) isSuperseded(change *membership.Change) bool {
+	rival := p.findRival(change)
+	return rival != nil && (rival.ExpiresAt > change.ExpiresAt || (rival.ExpiresAt == change.ExpiresAt && rival.isSubmitted))
+}
+
 // addChange replaces the pending change with the same authority. So that can correct a change that no leader can propose.
 func (p *changePool) addChange(change *membership.Change) *pendingChange {
 	added := &pendingChange{Change: change, message: change.Append([]byte{kindChange}), isUnsent: map[transport.PeerID]bool{}}
@@ -106,7 +122,7 @@ func (r *Replica) checkChange(change *membership.Change, context membership.Cont
 	return err
 }
 
-// checkSubmission checks a change from a client or an observer by the node's clock, and by the activity that it sees.
+// checkSubmission checks a change from a client or an observer by the activity that the node sees, and by the pending change of its signers.
 func (r *Replica) checkSubmission(change *membership.Change) error {
 	context := r.buildChangeContext()
 	// An observer sees only the validators that complete its certificates first.
@@ -118,7 +134,11 @@ func (r *Replica) checkSubmission(change *membership.Change) error {
 	if err := r.checkChange(change, context); err != nil {
 		return err
 	}
-	return change.CheckExpiry(r.config.GetWallTime())
+	if rival := r.changes.findRival(change); rival != nil && rival.ExpiresAt > change.ExpiresAt {
+		return &membership.Refusal{Cause: membership.CauseConflict, Detail: fmt.Sprintf(
+			"a pending change of the same signers expires later, at %s; only one that expires after it can replace it", membership.FormatSeconds(rival.ExpiresAt))}
+	}
+	return nil
 }
 
 // removeOutdatedChanges follows a change of the era, whose epoch or bans have applied some changes and made others inapplicable.
@@ -143,16 +163,22 @@ func (r *Replica) isChangePending(change *membership.Change) bool {
 	return slices.ContainsFunc(r.changes.pending, func(held *pendingChange) bool { return isEqual(held.Change) })
 }
 
+// isExpiredByClock reports whether change must be neither taken nor refused: a block that others
+// have voted for may carry it, until a final block is past its expiry.
+func (r *Replica) isExpiredByClock(change *membership.Change) bool {
+	return change.CheckExpiry(r.config.GetWallTime()) != nil
+}
+
 // SubmitChange passes a client's change, whose signatures the caller has checked, to the leaders. A validator does so
 // until it is applied or can no longer be. An error is a *membership.Refusal. Call Advance afterwards.
 func (r *Replica) SubmitChange(now time.Duration, change *membership.Change) error {
 	r.now = now
 	if held := r.changes.findChange(change.Append(nil)); held != nil {
 		r.spreadChange(held)
-	} else if err := r.checkSubmission(change); err == nil {
-		r.spreadChange(r.changes.addChange(change))
-	} else if !r.isChangePending(change) {
+	} else if err := r.checkSubmission(change); err != nil && !r.isChangePending(change) {
 		return err
+	} else if err == nil && !r.isExpiredByClock(change) {
+		r.spreadChange(r.changes.addChange(change))
 	}
 	return nil
 }
@@ -178,7 +204,8 @@ func (r *Replica) handleChange(peer transport.PeerID, encoded []byte) {
 	if err == nil {
 		// Its sender may have another block time or other standings, so a refusal is no fault.
 		// A validator has accepted the change, so this node holds it whoever is active.
-		if isFromValidator && r.checkChange(changes[0], r.buildChangeContext()) != nil || !isFromValidator && r.checkSubmission(changes[0]) != nil {
+		if isFromValidator && (r.changes.isSuperseded(changes[0]) || r.checkChange(changes[0], r.buildChangeContext()) != nil) ||
+			!isFromValidator && (r.isExpiredByClock(changes[0]) || r.checkSubmission(changes[0]) != nil) {
 			return
 		}
 		err = changes[0].VerifySignatures(r.config.Network.ChainID, r.config.Verifier)

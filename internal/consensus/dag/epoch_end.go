@@ -9,8 +9,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/schedule"
 )
 
-// activeRounds is the age up to which a cited unit shows that its creator takes part. It is part of rules version 2.
-const activeRounds = 16
+// ActiveRounds is the age up to which a cited unit shows that its creator takes part. It is part of rules version 2.
+const ActiveRounds = 16
 
 // allowsChanges reports whether a block of round may end the epoch. The lowest round limits the rate of era changes,
 // and leaves time for the certificate of an epoch's first era and for the evidence against keys that it has rotated.
@@ -26,7 +26,7 @@ func (d *DAG) buildChangeContext(panorama *Panorama, header *chain.Block, standi
 	}
 	for index, standing := range standings {
 		cited := d.GetCited(panorama, chain.ValidatorIndex(index))
-		context.Banned[index], context.Active[index] = standing.Banned, cited != nil && cited.Body.Round+activeRounds >= header.Round
+		context.Banned[index], context.Active[index] = standing.Banned, cited != nil && cited.Body.Round+ActiveRounds >= header.Round
 		context.Faulty[index] = standing.Banned || panorama.GetEntries()[index] == Faulty
 	}
 	return context

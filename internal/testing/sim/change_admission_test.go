@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +12,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/membership/membershiptest"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // submitChange returns the cause of the refusal, or "".
@@ -88,7 +91,7 @@ func TestChangeThatExpiresInAStallNeverApplies(t *testing.T) {
 		submissionTime, clockError time.Duration
 		expectedCause              membership.Cause
 	}{
-		"first submission after the expiry": {10 * time.Second, 0, membership.CauseExpired},
+		"first submission after the expiry": {10 * time.Second, 0, ""},
 		"submission before the expiry":      {7 * time.Second, 0, ""},
 		"a leader ignores the expiry":       {10 * time.Second, -time.Hour, ""},
 	} {
@@ -97,6 +100,8 @@ func TestChangeThatExpiresInAStallNeverApplies(t *testing.T) {
 				scenario := newGovernedScenario(4)
 				scenario.Seed, scenario.Nodes[0].ClockError = seed, test.clockError
 				scenario.Faults = []Fault{{Kind: FaultPause, Nodes: []int{1, 2, 3}, Start: 5*time.Second + time.Duration(seed)*37*time.Millisecond, Duration: 6 * time.Second}}
+				var finalCause membership.Cause
+				scenario.MinDuration = 18 * time.Second
 				scenario.script = func(r *run) {
 					change := &membership.Change{
 						ExpiresAt: testkit.StartTime.Add(8 * time.Second).ToSeconds(), Actions: []membership.Action{{Kind: membership.SetParameter, Name: "era_rounds", Value: 12}},
@@ -107,10 +112,17 @@ func TestChangeThatExpiresInAStallNeverApplies(t *testing.T) {
 							t.Errorf("seed %d: the cause is %q, expected %q", seed, cause, test.expectedCause)
 						}
 					})
+					// Only a final block past the expiry makes a refusal final.
+					r.runWhen(func() bool { return r.nodes[1].isRunning() && change.CheckExpiry(r.nodes[1].store.GetLastCommit().Time) != nil }, func() {
+						r.runAt(r.now+2*time.Second, func() { finalCause = r.nodes[1].submitChange(change) })
+					})
 				}
 				result := runChecked(t, scenario)
 				requireFault(t, result, FaultPause)
 				requireEpoch(t, result, 0)
+				if finalCause != membership.CauseExpired {
+					t.Errorf("seed %d: the cause after the stall is %q, expected %q", seed, finalCause, membership.CauseExpired)
+				}
 			}
 		})
 	}
@@ -225,4 +237,81 @@ func TestValidatorsFollowANewKeyInTheFirstRoundOfItsEpoch(t *testing.T) {
 	for _, seed := range []uint64{888, 2105} {
 		runChecked(t, GenerateChanges(seed, 0))
 	}
+}
+
+func TestReplacedChangeNeverReplacesItsCorrection(t *testing.T) {
+	t.Parallel()
+	scenario := newGovernedScenario(4)
+	scenario.MinDuration, scenario.Faults = 15*time.Second, []Fault{{Kind: FaultPause, Nodes: []int{2, 3}, Start: 4 * time.Second, Duration: 4 * time.Second}}
+	isHalted := true
+	scenario.script = func(r *run) {
+		buildChange := func(lifetime time.Duration, action membership.Action) *membership.Change {
+			change := &membership.Change{ExpiresAt: testkit.StartTime.Add(lifetime).ToSeconds(), Actions: []membership.Action{action}}
+			membershiptest.SignChange(r.network.ChainID, change, membership.GetState(r.latest).Governance.Keys...)
+			return change
+		}
+		halt := buildChange(time.Hour, membership.Action{Kind: membership.Halt})
+		r.runAt(6*time.Second, func() {
+			r.nodes[0].submitChange(buildChange(2*time.Hour, membership.Action{Kind: membership.SetParameter, Name: "era_rounds", Value: 48}))
+		})
+		r.runAt(7*time.Second, func() {
+			for _, receiver := range r.nodes[:2] {
+				r.sendMessage(r.nodes[1-receiver.id], receiver, halt.Append([]byte{transport.KindEpochs + 2}))
+			}
+		})
+		r.runAt(7500*time.Millisecond, func() {
+			if cause := r.nodes[1].submitChange(halt); cause != membership.CauseConflict {
+				t.Errorf("the replaced change has the cause %q, expected %q", cause, membership.CauseConflict)
+			}
+		})
+		r.runAt(scenario.MinDuration-time.Millisecond, func() { isHalted = r.latest.IsHalted })
+	}
+	result := runChecked(t, scenario)
+	requireFault(t, result, FaultPause)
+	if requireEpoch(t, result, 1); isHalted {
+		t.Error("the replaced halt has ended the chain")
+	}
+}
+
+// Without validator 0, the five validators that run after the stall would be four of six, which is no quorum.
+func TestChangeFromAStallWaitsUntilFailedValidatorsAreInactive(t *testing.T) {
+	t.Parallel()
+	const stallTime = 4500 * time.Millisecond
+	scenario := newGovernedScenario(7)
+	scenario.Parameters.EraRounds, scenario.StopsAtHeal = 256, true
+	scenario.Faults = []Fault{
+		{Kind: FaultKill, Nodes: []int{4}, Start: stallTime, Duration: 8 * time.Second},
+		{Kind: FaultKill, Nodes: []int{5, 6}, Start: stallTime, Duration: 20 * time.Second},
+	}
+	var status replica.Status
+	var epoch chain.Epoch
+	scenario.script = func(r *run) {
+		r.runAt(stallTime+6*time.Second, func() { r.nodes[0].submitChange(r.buildRemoval(0)) })
+		r.runAt(stallTime+19*time.Second, func() { status, epoch = r.nodes[1].getStatus(), r.latest.Epoch })
+	}
+	if requireFault(t, runChecked(t, scenario), FaultKill); status.State != replica.StateVoting || epoch != 0 {
+		t.Errorf("validator 1 is %s in epoch %d, expected voting in epoch 0", status.State, epoch)
+	}
+}
+
+// An observer's message waits in the socket of a paused validator, which then judges it by an outdated view.
+func TestKnownIssuePausedValidatorAcceptsARefusedChange(t *testing.T) {
+	t.Parallel()
+	scenario := newGovernedScenario(4)
+	observer := scenario.AddJoiner()
+	scenario.MinDuration, scenario.Faults = 25*time.Second, []Fault{{Kind: FaultPause, Nodes: []int{3}, Start: 3 * time.Second, Duration: 7 * time.Second}}
+	var cause membership.Cause
+	var epoch chain.Epoch
+	scenario.script = func(r *run) {
+		r.runAt(6*time.Second, func() { r.nodes[observer].submitChange(r.buildRemoval(2)) })
+		r.runAt(9*time.Second, func() { cause = r.nodes[0].submitChange(r.buildRemoval(2)) })
+		r.runAt(scenario.MinDuration-time.Millisecond, func() { epoch = r.latest.Epoch })
+	}
+	requireFault(t, runChecked(t, scenario), FaultPause)
+	testutil.ExpectFailure(t, "a refused change takes effect after a validator's pause", func() error {
+		if cause != "" && epoch != 0 {
+			return fmt.Errorf("the change was refused as %s, and has begun epoch %d", cause, epoch)
+		}
+		return nil
+	})
 }
