@@ -58,7 +58,7 @@ func (a Anchor) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
 func (a *Anchor) UnmarshalText(text []byte) error {
 	anchor, confirmedAt, err := membership.ParseAnchor(string(text))
 	if err == nil {
-		*a = Anchor{anchor.Epoch, anchor.Hash, confirmedAt}
+		*a = Anchor{anchor.Epoch, anchor.Hash, time.Unix(int64(confirmedAt.ToSeconds()), 0)}
 	}
 	return err
 }

@@ -14,15 +14,15 @@ import (
 var ErrAnchorExpired = errors.New("the anchor has expired")
 
 // ParseAnchor parses the text EPOCH:HASH:UNIX_SECONDS. confirmedAt is a time at which the epoch was current.
-func ParseAnchor(text string) (anchor Anchor, confirmedAt time.Time, err error) {
+func ParseAnchor(text string) (anchor Anchor, confirmedAt chain.Timestamp, err error) {
 	fields := append(strings.SplitN(strings.TrimSpace(text), ":", 3), "", "")
 	epoch, epochErr := strconv.ParseUint(fields[0], 10, 32)
 	seconds, timeErr := strconv.ParseUint(fields[2], 10, 32)
 	if errors.Join(epochErr, timeErr, anchor.Hash.UnmarshalText([]byte(fields[1]))) != nil || anchor.Hash == (chain.Hash{}) {
-		return Anchor{}, time.Time{}, fmt.Errorf("anchor is %.100q, expected EPOCH:HASH:UNIX_SECONDS", text)
+		return Anchor{}, 0, fmt.Errorf("anchor is %.100q, expected EPOCH:HASH:UNIX_SECONDS", text)
 	}
 	anchor.Epoch = chain.Epoch(epoch)
-	return anchor, time.Unix(int64(seconds), 0), nil
+	return anchor, chain.Timestamp(seconds * 1000), nil
 }
 
 // CheckTrustPeriod returns an error that wraps ErrAnchorExpired if validators that were current at confirmedAt may, at the

@@ -303,7 +303,9 @@ func TestKnownIssuePausedValidatorAcceptsARefusedChange(t *testing.T) {
 	var cause membership.Cause
 	var epoch chain.Epoch
 	scenario.script = func(r *run) {
-		r.runAt(6*time.Second, func() { r.nodes[observer].submitChange(r.buildRemoval(2)) })
+		r.runAt(6*time.Second, func() {
+			r.sendMessage(r.nodes[observer], r.nodes[3], r.buildRemoval(2).Append([]byte{transport.KindEpochs + 2}))
+		})
 		r.runAt(9*time.Second, func() { cause = r.nodes[0].submitChange(r.buildRemoval(2)) })
 		r.runAt(scenario.MinDuration-time.Millisecond, func() { epoch = r.latest.Epoch })
 	}
