@@ -1,0 +1,215 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+// expectFailureInVirtualTime skips t itself, since a skip inside a synctest bubble is reported as a pass.
+func expectFailureInVirtualTime(t *testing.T, description string, reproduce func(*testing.T) error) {
+	t.Helper()
+	testutil.ExpectFailure(t, description, func() (err error) {
+		runInVirtualTime(t, func(t *testing.T) { err = reproduce(t) })
+		return err
+	})
+}
+
+// buildBusyChain returns a chain whose only block has over proof.MaxStatementLength entries of account 0.
+// They have no valid signatures, which saves time, so a client must not download them.
+func buildBusyChain(t *testing.T) *rpctest.Chain {
+	ledger := rpctest.NewChain(t, "test")
+	transfers := slices.Repeat([]transfer.Transfer{ledger.SignTransfer(0, 0, 1)}, proof.MaxStatementLength+1)
+	for index := range transfers {
+		transfers[index].PaymentID = 1<<32 + uint64(index)
+	}
+	ledger.Order(transfers...)
+	return ledger
+}
+
+// appendQuietPeriod appends a period with one entry of account 0 to each of ledgers, and returns its bounds.
+func appendQuietPeriod(ledgers ...*rpctest.Chain) (since, until time.Time) {
+	since, until = time.Now().Add(1500*time.Millisecond), time.Now().Add(2500*time.Millisecond)
+	for range 3 {
+		time.Sleep(time.Second)
+		for _, ledger := range ledgers {
+			extendChain(ledger, 1)
+		}
+	}
+	return since, until
+}
+
+// requireErrorText returns err if it is nil or contains text. Any other error fails the test.
+func requireErrorText(t *testing.T, err error, text string) error {
+	t.Helper()
+	if err != nil && !strings.Contains(err.Error(), text) {
+		t.Fatalf("the error is %v, expected none or one with %q", err, text)
+	}
+	return err
+}
+
+// slowStateBackend responds to the reads of past states after delay.
+type slowStateBackend struct {
+	*rpctest.Chain
+	delay time.Duration
+}
+
+func (b slowStateBackend) ProveEnclosingStates(ctx context.Context, address Address, height Height) (earlier, later api.AccountProof, err error) {
+	if err := waitForDuration(ctx, b.delay); err != nil {
+		return earlier, later, err
+	}
+	return b.Chain.ProveEnclosingStates(ctx, address, height)
+}
+
+// latestStateBackend proves no past state, like a validator.
+type latestStateBackend struct{ api.Backend }
+
+func (latestStateBackend) ProveEnclosingStates(context.Context, Address, Height) (earlier, later api.AccountProof, _ error) {
+	return earlier, later, api.ErrUnsupported
+}
+
+func TestKnownIssueBusyAccountHasNoStatementOfAShortPeriod(t *testing.T) {
+	expectFailureInVirtualTime(t, "the limit of a statement counts the entries outside its period", func(t *testing.T) error {
+		ledger := buildBusyChain(t)
+		since, until := appendQuietPeriod(ledger)
+		client, _ := startClient(t, ledger, Config{}, nil)
+		_, err := client.ProveStatement(t.Context(), getTestAddress(0), since, until)
+		return requireErrorText(t, err, "shorten the period")
+	})
+}
+
+func TestKnownIssueHistoryOfOneBlockDownloadsTheWholeDay(t *testing.T) {
+	expectFailureInVirtualTime(t, "a history downloads every entry between two provable states", func(t *testing.T) error {
+		const blockCount = 200
+		backend := &countingBackend{Chain: buildChain(t, blockCount)}
+		client, _ := startClient(t, backend.Chain, Config{}, backend)
+		entries, err := collectHistory(t.Context(), client, HistoryRange{Address: getTestAddress(0), From: blockCount / 2, To: blockCount / 2})
+		if err != nil || len(entries) != 1 {
+			t.Fatalf("the history has %d entries with error %v, expected 1", len(entries), err)
+		}
+		if count := backend.entryCount.Load(); count >= blockCount {
+			return fmt.Errorf("a history of 1 entry downloaded %d", count)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueBalanceFileExceedsTheEntryLimitOfItsDecoder(t *testing.T) {
+	expectFailureInVirtualTime(t, "EncodeBalanceFile returns a file that is too long for VerifyBalanceFile", func(t *testing.T) error {
+		ledger := rpctest.NewChain(t, "test")
+		_, at := appendQuietPeriod(ledger)
+		client, _ := startClient(t, ledger, Config{}, nil)
+		balance, err := client.ProveBalance(t.Context(), transfer.TreasuryAddress, at)
+		expectNoError(t, err)
+		// ProveBalance has no limit on the entry count. Copies replace the download of that many entries.
+		balance.verified.Entries = slices.Repeat(balance.verified.Entries[:1], proof.MaxStatementLength+1)
+		if contents, err := client.EncodeBalanceFile(t.Context(), balance); err == nil {
+			_, _, err = VerifyBalanceFile(contents, parseNetwork(t, ledger), 0)
+			return requireErrorText(t, err, "a file has at most")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueFasterArchiveWithDistantStatesPreventsAStatement(t *testing.T) {
+	expectFailureInVirtualTime(t, "the first response selects the states, however distant they are", func(t *testing.T) error {
+		complete := buildBusyChain(t)
+		restored := complete.Clone()
+		complete.KeepState()
+		since, until := appendQuietPeriod(complete, restored)
+		proveStatement := func(backends ...api.Backend) error {
+			client, _ := startClient(t, complete, Config{}, backends...)
+			_, err := client.ProveStatement(t.Context(), getTestAddress(0), since, until)
+			return err
+		}
+		slower := slowStateBackend{complete, 10 * time.Millisecond}
+		expectNoError(t, proveStatement(slower))
+		return requireErrorText(t, proveStatement(slower, restored), "shorten the period")
+	})
+}
+
+func TestKnownIssueDepositStreamDownloadsTheDayAgainAfterAnEviction(t *testing.T) {
+	expectFailureInVirtualTime(t, "a page evicts the states from which the next page counts", func(t *testing.T) error {
+		backend := &countingBackend{Chain: buildChain(t, 100)}
+		client, _ := startClient(t, backend.Chain, Config{}, backend)
+		nextPage, stop := iter.Pull2(client.StreamDeposits(t.Context(), DepositRange{Addresses: []Address{getTestAddress(0), getTestAddress(2)}}))
+		defer stop()
+		// Each block has one entry of each address.
+		countEntriesOfNextPage := func() int64 {
+			extendChain(backend.Chain, 1)
+			backend.entryCount.Store(0)
+			_, err, _ := nextPage()
+			expectNoError(t, err)
+			return backend.entryCount.Load()
+		}
+		countEntriesOfNextPage()
+		if count := countEntriesOfNextPage(); count != 2 {
+			t.Fatalf("a page of one block downloaded %d entries before the eviction, expected 2", count)
+		}
+		// This is the count after a long stream. It leaves space for one more segment of one entry.
+		client.histories.addedSize.Store(maxCachedEntryCount - 2)
+		if count := countEntriesOfNextPage() + countEntriesOfNextPage(); count > 4 {
+			return fmt.Errorf("two pages of one block downloaded %d entries, expected 4", count)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueSlowArchiveThrottlesADepositStream(t *testing.T) {
+	expectFailureInVirtualTime(t, "a stream that advances by one height per response never filters the validators' blocks", func(t *testing.T) error {
+		const blockCount = 80
+		ledger := rpctest.NewChain(t, "test")
+		for range blockCount {
+			extendChain(ledger, 1)
+			ledger.KeepState()
+		}
+		validator := latestStateBackend{validatorBackend{slowReadBackend{ledger, 0}}}
+		readDeposits := func(backends ...api.Backend) error {
+			client, _ := startClient(t, ledger, Config{}, backends...)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			depositCount := 0
+			for page, err := range client.StreamDeposits(ctx, DepositRange{Addresses: []Address{getTestAddress(1)}}) {
+				if depositCount += len(page.Deposits); depositCount == blockCount {
+					return nil
+				} else if ctx.Err() == nil {
+					expectNoError(t, err)
+				}
+			}
+			return fmt.Errorf("the stream yielded %d of %d deposits in one minute", depositCount, blockCount)
+		}
+		expectNoError(t, readDeposits(validator, validator))
+		return readDeposits(validator, validator, slowStateBackend{ledger, archiveTimeout / 2})
+	})
+}
+
+func TestKnownIssueProofFileHoldsTheTransitionsBeforeItsAnchor(t *testing.T) {
+	expectFailureInVirtualTime(t, "a proof file grows with every epoch until it exceeds MaxFileSize, whatever the anchor", func(t *testing.T) error {
+		ledger := rpctest.NewChain(t, "test")
+		replaceAllKeys(t, ledger, "second")
+		signed, latest := ledger.SignTransfer(0, 0, 1), ledger.GetHistory().GetLatest().Network
+		ledger.Order(signed)
+		client := startAnchoredClient(t, Anchor{Epoch: latest.Epoch, Hash: latest.EpochHash, ConfirmedAt: time.Now()}, ledger)
+		fetched, _, err := client.GetProof(t.Context(), signed.ComputeID(ledger.Network.ChainID), 0)
+		expectNoError(t, err)
+		contents, err := fetched.EncodeFile(ledger.Network.ChainID)
+		var file struct{ Transitions []string }
+		expectNoError(t, errors.Join(err, json.Unmarshal(contents, &file)))
+		if count := len(file.Transitions); count >= int(latest.Epoch) {
+			return fmt.Errorf("the proof of a block in the anchor's epoch %d has %d transitions", latest.Epoch, count)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,95 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/rpc"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+const lookupDelay = 50 * time.Millisecond
+
+// slowLookupBackend reports each account as absent after lookupDelay.
+type slowLookupBackend struct{ *rpctest.Chain }
+
+func (b slowLookupBackend) GetAccount(ctx context.Context, address client.Address) (api.Account, error) {
+	time.Sleep(lookupDelay)
+	account, err := b.Chain.GetAccount(ctx, address)
+	return api.Account{Height: account.Height, Time: account.Time}, err
+}
+
+func startClient(t *testing.T, ledger *rpctest.Chain, backend api.Backend, skipProofs bool) (*client.Client, *client.Network) {
+	network, err := client.ParseGenesis(ledger.Genesis)
+	testutil.RequireNoError(t, err)
+	started, err := client.New(client.Config{Nodes: []string{ledger.StartServer(t, rpc.Config{Backend: backend}).URL}, Network: network, SkipProofs: skipProofs})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(started.Close)
+	return started, network
+}
+
+func TestKnownIssueTimeoutOfOneResponseLimitsAllAccountLookups(t *testing.T) {
+	// The delays alone exceed the timeout, on a machine of any speed.
+	const timeout, accountCount = 10 * lookupDelay, 11 * maxConcurrentQueries
+	ledger := rpctest.NewChain(t, "test")
+	ledger.AdvanceTime(0)
+	trusting, network := startClient(t, ledger, slowLookupBackend{ledger}, true)
+	readAccounts := func(timeout time.Duration) error {
+		config := Config{
+			Client: trusting, Network: network, Key: client.DeriveKey([32]byte{1}), Rate: 1, Duration: time.Second,
+			AccountCount: accountCount, Options: client.SubmitOptions{Timeout: timeout},
+		}
+		_, err := New(config, rand.New(rand.NewPCG(1, 2))).readAccounts(t.Context(), trusting)
+		return err
+	}
+	testutil.RequireNoError(t, readAccounts(time.Hour))
+	testutil.ExpectFailure(t, "a run with many accounts fails although each response is in time", func() error { return readAccounts(timeout) })
+}
+
+// overloadedBackend refuses a request unless funder sends or receives its first transfer.
+type overloadedBackend struct {
+	*rpctest.Chain
+	funder client.Address
+}
+
+func (b overloadedBackend) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+	if first := request.Transfers[0]; first.Sender == b.funder || first.Recipient == b.funder {
+		b.Chain.Submit(ctx, request, deliver)
+		return
+	}
+	results := make([]api.Result, len(request.Transfers))
+	for index, signed := range request.Transfers {
+		results[index] = api.Result{RequestIndex: index, ID: signed.ComputeID(b.Network.ChainID), Status: api.StatusRefused, Reason: api.ReasonOverloaded}
+	}
+	deliver(results)
+}
+
+func TestKnownIssueRefundOmitsTheFundsOfRefusedTransfers(t *testing.T) {
+	const accountCount = 4
+	ledger, key := rpctest.NewChain(t, "test"), rpctest.DeriveKey("account", 0)
+	ledger.AdvanceTime(0)
+	verifying, network := startClient(t, ledger, overloadedBackend{ledger, key.GetPublicKey()}, false)
+	trusting, _ := startClient(t, ledger, ledger, true)
+	generator := New(Config{
+		Client: verifying, Network: network, Key: client.DeriveKey([32]byte(key.ToEd25519().Seed())), Rate: 2000, Duration: 10 * time.Millisecond,
+		AccountCount: accountCount, Options: client.SubmitOptions{Timeout: time.Minute, MaxRefusals: 1},
+	}, rand.New(rand.NewPCG(1, 2)))
+	testutil.RequireNoError(t, generator.FundAccounts(t.Context(), trusting))
+	_, err := generator.SendTraffic(t.Context())
+	testutil.CheckErrorContains(t, err, "map[refused_overloaded:20]")
+	testutil.RequireNoError(t, generator.RefundKey(t.Context()))
+	testutil.ExpectFailure(t, "the accounts keep the amount and the fee of each refused transfer", func() error {
+		// Each account costs its minimum balance, and the fees of its funding and its refund.
+		expected := rpctest.InitialBalance - accountCount*(network.Parameters.MinimumBalance+2*network.Parameters.TransferFee)
+		if account, _ := ledger.GetAccount(t.Context(), key.GetPublicKey()); account.Balance < expected {
+			return fmt.Errorf("the key's balance is %d, expected %d", account.Balance, expected)
+		}
+		return nil
+	})
+}
