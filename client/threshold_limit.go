@@ -3,10 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 )
 
@@ -64,26 +67,46 @@ func (c *Client) checkThresholdLimit(ctx context.Context, height Height, thresho
 	} else if _, err := c.proveCommit(ctx, height, DefaultThreshold, nil); err != nil {
 		return nil // No node serves the block yet, at any threshold.
 	}
-	// A block from before the change can have a sufficient certificate of its own epoch.
+	// A block from before the change can have a sufficient certificate of its own epoch. With only a summit proof, nodes do not serve it at threshold.
 	proofContext, cancel := context.WithTimeout(ctx, limitProofTimeout)
 	defer cancel()
-	if _, err := c.proveCommit(proofContext, height, threshold, nil); err == nil {
+	fetchCertificate := func(ctx context.Context, target *node, height Height) (*api.CommitChain, error) {
+		return c.fetchCertifiedChain(ctx, target, height, threshold, threshold, maxProbeCount)
+	}
+	policy := queryPolicy{preferred: new(atomic.Pointer[node]), count: confirmationCount, hedgeDelay: certificateHedgeDelay}
+	if _, err := runQuery(proofContext, c.Inspector, policy, func(ctx context.Context, target *node) (*api.CommitChain, error) {
+		commitChain, err := fetchCertificate(ctx, target, height)
+		if isProofBeyondGap(err) {
+			return fetchLaterProof(ctx, c, height, fetchCertificate)
+		}
+		return commitChain, err
+	}); err == nil {
 		return nil
 	}
 	return limitErr
 }
 
+// fetchCertifiedChain returns a chain of target whose certificate covers height at threshold, after it has fetched that node's transitions that are below transitionThreshold.
+func (c *Client) fetchCertifiedChain(ctx context.Context, target *node, height Height, threshold, transitionThreshold Percent, probeCount int) (*api.CommitChain, error) {
+	message, _, err := requestCommitChain(ctx, target, height, threshold, false, probeCount)
+	if err != nil {
+		return nil, err
+	}
+	commitChain, err := c.decodeCommitChain(ctx, target, message, transitionThreshold)
+	if err != nil {
+		return nil, err
+	} else if commitChain.Certificate == nil || commitChain.GetSignedCommit().Height < height {
+		return nil, fmt.Errorf("%w: the commit chain has no certificate from height %d on", ErrInvalid, height)
+	}
+	_, err = proof.VerifyCommitChain(c.epochs.history, commitChain, threshold)
+	return commitChain, err
+}
+
 // fetchLatestEra returns the era of the latest certificate of target, after it has fetched that node's transitions that are below threshold.
 func (c *Client) fetchLatestEra(ctx context.Context, target *node, threshold Percent) (Era, error) {
-	message, _, err := requestCommitChain(ctx, target, 0, DefaultThreshold, false, 0)
+	commitChain, err := c.fetchCertifiedChain(ctx, target, 0, DefaultThreshold, threshold, 0)
 	if err != nil {
 		return 0, err
 	}
-	commitChain, err := c.decodeCommitChain(ctx, target, message, threshold)
-	if err != nil {
-		return 0, err
-	} else if _, err = proof.VerifyCommitChain(c.epochs.history, commitChain, DefaultThreshold); err != nil || commitChain.Certificate == nil {
-		return 0, err
-	}
-	return commitChain.Certificate.Headers[0].Body.Era, nil
+	return commitChain.Certificate.GetEra(c.getLatestNetwork().FindByHeight(commitChain.Certificate.Commit.Height).Validators), nil
 }

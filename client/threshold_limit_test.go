@@ -84,3 +84,60 @@ func TestSlowStreamBeforeALimitingChangeContinues(t *testing.T) {
 		}
 	})
 }
+
+// summitOnlyBackend has a summit proof of all validators for each block, but no such certificate.
+type summitOnlyBackend struct{ *rpctest.Chain }
+
+func (b summitOnlyBackend) WaitForCommitChain(ctx context.Context, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, error) {
+	if acceptsSummit && height == 1 {
+		return &api.CommitChain{Summit: b.BuildSummitProof(height)}, nil
+	}
+	return b.Chain.WaitForCommitChain(ctx, height, threshold, false)
+}
+
+func TestStreamEndsAtABlockWithOnlyASummitProof(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const threshold = rpctest.Threshold + 1
+		ledger := buildChain(t, 3)
+		replaceAllKeys(t, ledger, "second")
+		client, _ := startClient(t, ledger, Config{}, summitOnlyBackend{ledger})
+		_, err := client.proveCommit(t.Context(), 1, threshold, nil)
+		expectNoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), DefaultTimeout)
+		defer cancel()
+		if _, err := collectBlocks(ctx, client, BlockRange{Threshold: threshold}); !errors.Is(err, ErrThresholdUnreachable) {
+			t.Errorf("the stream ends with %v, expected ErrThresholdUnreachable", err)
+		}
+	})
+}
+
+// laterEraBackend signs the header of validator 0 in the latest certificate again, with the next era number.
+type laterEraBackend struct{ *rpctest.Chain }
+
+func (b laterEraBackend) WaitForCommitChain(ctx context.Context, height Height, threshold Percent, _ bool) (*api.CommitChain, error) {
+	commitChain, err := b.Chain.WaitForCommitChain(ctx, height, threshold, false)
+	if err == nil && height == 0 {
+		commitChain.Certificate = b.Certify(*commitChain.GetSignedCommit(), len(commitChain.Certificate.Headers))
+		header, body := commitChain.Certificate.Headers[0], *commitChain.Certificate.Headers[0].Body
+		body.Era++
+		body.Seal(b.Network.ChainID)
+		header.Body = &body
+		header.Sign(rpctest.DeriveKey("test", 0))
+	}
+	return commitChain, err
+}
+
+func TestEraOfOneSignerEndsNoStream(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const threshold = rpctest.Threshold + 1
+		ledger := buildChain(t, 3)
+		ledger.ReplaceKey(t, 1, "second")
+		ledger.AdvanceTime(0)
+		client, _ := startClient(t, ledger, Config{}, laterEraBackend{ledger})
+		commitChain, err := client.fetchCertifiedChain(t.Context(), findNode(client, 0), 0, DefaultThreshold, threshold, 0)
+		if expectNoError(t, err); commitChain.Certificate.Headers[0].Body.Era != client.getLatestNetwork().FirstEra+1 {
+			t.Fatal("the first header has the true era, expected the next one")
+		}
+		expectNoError(t, client.checkThresholdLimit(t.Context(), ledger.GetFinalHeight(1), threshold))
+	})
+}
