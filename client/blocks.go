@@ -212,6 +212,9 @@ func (c *Client) verifyPage(ctx context.Context, source *node, query blockQuery,
 		}
 		block.Threshold, expectedHash = proved.threshold, block.Commit.Previous
 	}
+	if err == nil && len(page) > 1 && !c.requiresLinks(proved.commit.Height) {
+		err = c.confirmCommits(ctx, source, convert.EncodeList(page, func(block **api.Block) chain.Commit { return (*block).Commit }))
+	}
 	if err != nil {
 		return err
 	}
@@ -258,6 +261,22 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 			return 0, err
 		} else if next.IsHalted {
 			return 0, fmt.Errorf("%w: governance has halted the chain after block %d", ErrFutureTime, high)
+		}
+	}
+	// These two commits cannot be forged, so instant alone decides whether the search uses commits that are only compared.
+	for _, height := range []Height{c.findTrustedHeight(), c.findLinkBoundary()} {
+		if height <= low.Height {
+			break
+		}
+		switch pivot, err := c.proveCommit(ctx, height, DefaultThreshold, nil); {
+		case err != nil:
+			return 0, err
+		case pivot.commit.Time > timestamp:
+			high = min(high, height)
+		case height >= high:
+			return 0, fmt.Errorf("%w: block %d has a later time than block %d, so retired keys have leaked", ErrInvalid, high, height)
+		default:
+			low = &pivot.commit
 		}
 	}
 	for low.Height+1 < high {

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -170,6 +171,10 @@ func (a *attempt) isProvisional() bool { return a.stream != nil }
 func (s *submitter) verifyClaim(claiming *attempt, proved *provedCommit) {
 	network := s.client.getLatestNetwork()
 	switch err := cmp.Or(proved.verifyResult(network, claiming.claim), proof.VerifyWindow(network, &proved.commit, (*transfer.Transfer)(&claiming.submission.transfer))); {
+	case err == nil && s.client.isBelowTrustedHeight(&proved.commit):
+		if !claiming.isProvisional() {
+			go s.confirmClaim(claiming, &proved.commit, claiming.claim.Outcome)
+		}
 	case err == nil:
 		if claiming.isProvisional() {
 			s.stats.EarlyResultCount++
@@ -179,6 +184,22 @@ func (s *submitter) verifyClaim(claiming *attempt, proved *provedCommit) {
 	case !claiming.isProvisional():
 		s.client.nodes.recordInvalidResponse(claiming.target)
 		s.handleProofError(claiming, err)
+	}
+}
+
+// confirmClaim ends a final claim that leads to commit, which leaked keys may have signed.
+func (s *submitter) confirmClaim(claiming *attempt, commit *chain.Commit, outcome Outcome) {
+	ctx, cancel := context.WithTimeout(s.client.lifetime, DefaultTimeout)
+	defer cancel()
+	err := s.client.confirmResult(ctx, commit, (*transfer.Transfer)(&claiming.submission.transfer), outcome)
+	s.mutex.Lock()
+	defer s.unlockAndDeliverResults()
+	switch {
+	case claiming.isClosed:
+	case err == nil:
+		s.acceptClaim(claiming)
+	default:
+		s.handleProofError(claiming, s.client.nodes.recordQueryError(claiming.target, err))
 	}
 }
 

@@ -127,10 +127,10 @@ func (c *Client) cacheCommitChain(ctx context.Context, source *node, message *bu
 	} else {
 		c.commits.certificateCount.Add(1)
 	}
-	signed, commits := commitChain.GetSignedCommit(), append(commitChain.Commits, *commitChain.GetSignedCommit())
+	signed, commits := commitChain.GetSignedCommit(), listCommits(commitChain)
 	if signed.Epoch < c.getLatestNetwork().Epoch {
 		c.commits.verifyMutex.Unlock()
-		err = c.confirmCommit(ctx, source, signed)
+		err = c.confirmCommits(ctx, source, commits)
 		if c.commits.verifyMutex.Lock(); err != nil {
 			return nil, err
 		}
@@ -240,6 +240,9 @@ func (c *Client) fetchCommit(ctx context.Context, target *node, height Height, t
 	}
 	for proved.commit.Height > height {
 		commits, err := fetchAncestors(ctx, target, max(height, (proved.commit.Height-1)/anchorInterval*anchorInterval), &proved.commit)
+		if err == nil {
+			err = c.confirmCommits(ctx, target, commits)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -270,13 +273,13 @@ func (c *Client) fetchCommitChain(ctx context.Context, target *node, height Heig
 	if _, err = proof.VerifyCommitChain(c.epochs.history, commitChain, threshold); err != nil || proof.GetFirstCommit(commitChain).Height != first {
 		return nil, cmp.Or(err, fmt.Errorf("%w: the commit chain does not start at height %d", ErrInvalid, first))
 	}
-	if err := c.confirmCommit(ctx, target, commitChain.GetSignedCommit()); err != nil {
-		return nil, err
-	}
 	if err := checkFileLength(commitChain, height, threshold); err != nil {
 		return nil, err
 	}
 	commits, err := fetchAncestors(ctx, target, height, proof.GetFirstCommit(commitChain))
+	if err != nil {
+		return nil, err
+	}
 	commitChain.Commits = append(commits, commitChain.Commits...)
-	return commitChain, err
+	return commitChain, c.confirmCommits(ctx, target, listCommits(commitChain))
 }

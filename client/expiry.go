@@ -102,7 +102,11 @@ func (c *Client) verifyAbsence(ctx context.Context, key expiryClaimKey, expired 
 	if err != nil {
 		return Result{}, err
 	}
+	if err := proof.VerifyExpiry(c.network.ChainID, &proved.commit, (*transfer.Transfer)(expired), received.Absence); err != nil {
+		return Result{}, err
+	}
 	result := buildResult(StatusExpired, "", key.claimant)
 	result.Height, result.Time, result.Threshold = received.Height, exportTime(proved.commit.Time), proved.threshold
-	return result, proof.VerifyExpiry(c.network.ChainID, &proved.commit, (*transfer.Transfer)(expired), received.Absence)
+	// An expiry permits a second payment, so a comparison does not suffice at any height.
+	return result, c.verifyAncestry(ctx, &proved.commit, func() {})
 }

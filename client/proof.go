@@ -124,7 +124,10 @@ func (c *Client) fetchProof(ctx context.Context, target *node, id Hash, threshol
 	if err != nil {
 		return nil, err
 	}
-	return verified, c.confirmCommit(ctx, target, commitChain.GetSignedCommit())
+	if err := c.confirmCommits(ctx, target, listCommits(commitChain)); err != nil {
+		return nil, err
+	}
+	return verified, c.confirmResult(ctx, proof.GetFirstCommit(commitChain), received.Transfer, received.Outcome)
 }
 
 // GetExpiryProof returns a verified proof that expired was not ordered, and the threshold that it reaches. It waits for the expiry.
@@ -142,7 +145,11 @@ func (c *Client) GetExpiryProof(ctx context.Context, expired Transfer, threshold
 		if err != nil {
 			return nil, err
 		}
-		return verifyExpiry(&proof.Expiry{Transfer: transfer.Transfer(expired), Absence: absences[0].Absence, Chain: *commitChain}, c.epochs.history, threshold)
+		verified, err := verifyExpiry(&proof.Expiry{Transfer: transfer.Transfer(expired), Absence: absences[0].Absence, Chain: *commitChain}, c.epochs.history, threshold)
+		if err != nil {
+			return nil, err
+		}
+		return verified, c.verifyAncestry(ctx, proof.GetFirstCommit(commitChain), func() {})
 	}))
 }
 

@@ -66,7 +66,11 @@ func (c *Client) fetchJoinedCommit(ctx context.Context, target *node, height Hei
 	})
 	for err == nil && proved.commit.Height > height {
 		var commits []chain.Commit
-		commits, err = c.fetchPredecessors(ctx, max(height, (proved.commit.Height-1)/anchorInterval*anchorInterval), &proved.commit)
+		if commits, err = c.fetchPredecessors(ctx, max(height, (proved.commit.Height-1)/anchorInterval*anchorInterval), &proved.commit); err != nil {
+			break
+		} else if err := c.confirmCommits(ctx, nil, commits); err != nil {
+			return nil, err
+		}
 		proved = c.commits.addCommits(commits, proved.threshold)
 	}
 	if err != nil {
@@ -96,5 +100,5 @@ func (c *Client) fetchJoinedCommitChain(ctx context.Context, target *node, heigh
 		}
 		commitChain.Commits = slices.Concat(commits, commitChain.Commits)
 	}
-	return commitChain, nil
+	return commitChain, c.confirmCommits(ctx, nil, listCommits(commitChain))
 }

@@ -36,8 +36,8 @@ func (c *Client) LookupTransfer(ctx context.Context, id Hash, threshold Percent)
 		}
 		// Only the transfer's fields show that it is no later than the epoch of the block, whose keys may have leaked.
 		verified, err := c.fetchProof(ctx, target, id, threshold, true)
-		if err == nil && verified.Height != claim.Height {
-			err = fmt.Errorf("%w: the transfer is reported at the heights %d and %d", ErrInvalid, claim.Height, verified.Height)
+		if err == nil && (verified.Height != result.Height || verified.Index != result.Index || verified.Outcome != result.Outcome || !verified.Time.Equal(result.Time)) {
+			err = fmt.Errorf("%w: the transfer has two different results, at the heights %d and %d", ErrInvalid, claim.Height, verified.Height)
 		}
 		return result, err
 	}))

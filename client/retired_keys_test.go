@@ -87,8 +87,9 @@ func TestRetiredKeysProveNoLookupOfALaterTransfer(t *testing.T) {
 }
 
 // The forged state counts one entry, as does the latest. So no entry seems to lie between them.
+// If the keys of the deposit's epoch have retired too, the range is distant: nothing is linked, and only minStateHeight protects the stream.
 func TestRetiredKeysHideNoLaterDeposit(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
+	runCases(t, map[string]bool{"linked range": false, "distant range": true}, func(t *testing.T, isDistant bool) {
 		backend := newBranchBackend(t, func(retired *rpctest.Chain) { retired.Order(retired.SignTransfer(0, 0, 5)) })
 		time.Sleep(afterTrustPeriod)
 		backend.AdvanceTime(0)
@@ -97,14 +98,24 @@ func TestRetiredKeysHideNoLaterDeposit(t *testing.T) {
 		deposit, err := honestClient.NewWallet(rpctest.DeriveKey("account", 0).ToEd25519()).Send(t.Context(), getTestAddress(1), 7, SubmitOptions{})
 		expectNoError(t, err)
 		client, _ := startClient(t, backend.Chain, Config{}, backend)
+		if isDistant {
+			replaceAllKeys(t, backend.Chain, "third")
+			time.Sleep(afterTrustPeriod)
+			backend.AdvanceTime(0)
+			client.ancestry.linkDistance = 0
+		}
 		// The second stream follows a history that has read the forged state.
 		for range 2 {
 			deposits, err := collectDeposits(t, client, backend.Chain, selected)
 			if err != nil || len(deposits) != 1 || deposits[0].ID != deposit.ID || backend.forgedCount.Load() == 0 {
 				t.Errorf("the deposits are %+v with error %v after %d forged responses, expected %s", deposits, err, backend.forgedCount.Load(), deposit.ID)
 			}
-			_, err = collectHistory(t.Context(), client, HistoryRange{Address: selected.Addresses[0], From: selected.From.Height})
-			expectInvalid(t, "the history", err)
+			entries, err := collectHistory(t.Context(), client, HistoryRange{Address: selected.Addresses[0], From: selected.From.Height})
+			if !isDistant {
+				expectInvalid(t, "the history", err)
+			} else if err != nil || len(entries) != 0 {
+				t.Errorf("the history is %+v with error %v, expected the forged empty one in the cache", entries, err)
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 // Keys that retired over a trust period ago can sign any commit below the trusted height. Such a commit counts if it is
 // linked, by the hashes of its successors, to the commit at that height. A link takes one header per block, so a distant
-// commit also counts if no other node has a certificate for a different one. See journal/decisions/commits-of-retired-keys.md.
+// commit also counts if no other node has a certificate for a different one, unless it permits a second payment.
+// See journal/decisions/commits-of-retired-keys.md.
 import { Code, ConnectError } from "@connectrpc/connect";
 
 import type { ChainReader } from "./chain.js";
@@ -9,13 +10,16 @@ import { PrunedSchema } from "./generated/bulrush/v1/bulrush_pb.js";
 import { DEFAULT_THRESHOLD_PERCENT, findOldestTrusted, findTrustedHeight, type Network } from "./network.js";
 import { type ApiNode, STRAGGLER_TIMEOUT_MS } from "./nodes.js";
 import { type Commit, readCommit } from "./proof/certificate.js";
+import type { ExpiredResult, FinalResult } from "./proof/outcome.js";
 
 /** The distance below the trusted height up to which every commit is linked. */
 export const LINK_DISTANCE = 8192;
 /** The most blocks that a node sends in one response. */
 const PAGE_LENGTH = 256;
-/** The time in which a node must give its commit. */
+/** The time in which a node must give a commit. All calls of one comparison have twice that. */
 const COMPARISON_TIMEOUT_MS = 2 * STRAGGLER_TIMEOUT_MS;
+/** The time after which a descent without a signal ends. The next one continues it. */
+const LINK_TIMEOUT_MS = 30_000;
 /** The time for which a node is not called again for heights that it has not served. */
 const COMPARISON_GAP_MS = 30_000;
 
@@ -35,17 +39,46 @@ export class AncestryVerifier {
 
   constructor(private readonly chain: ChainReader) {}
 
-  /** Checks a commit for which source has given valid signatures, if those may be of leaked keys. */
-  async confirmCommit(source: ApiNode, signed: Commit, signal?: AbortSignal): Promise<void> {
-    const [{ network }, { height }] = [this.chain, signed];
+  /** Returns the trusted height if commit is below it, or else 0. */
+  #findTrustedHeightAbove({ height }: Commit): number {
+    const { network } = this.chain;
     const trustedHeight = height < findOldestTrusted(network).firstHeight ? findTrustedHeight(network) : 0;
-    if (height >= trustedHeight || (height + LINK_DISTANCE < trustedHeight && !(await this.#compareCommit(source, signed, signal)))) return;
-    const descent = this.#descent.then(() => this.#linkHash(height, trustedHeight, signal));
+    return height < trustedHeight ? trustedHeight : 0;
+  }
+
+  /** Checks consecutive commits from source whose hashes lead to valid signatures, if those may be of leaked keys. */
+  async confirmCommits(source: ApiNode, commits: readonly Commit[], signal?: AbortSignal): Promise<void> {
+    const last = commits.at(-1)!;
+    if (last.height + LINK_DISTANCE < this.#findTrustedHeightAbove(last) && !(await this.#compareCommits(source, commits, signal))) return;
+    await this.#verifyAncestry(last, signal);
+  }
+
+  /**
+   * Links the proved commit of a result. A node chooses the height and the time of a forged commit, so neither can waive the link.
+   * Only an applied transfer that expired over LINK_DISTANCE blocks below the trusted height needs none: that permits no second payment.
+   * expiresAt is undefined for a transfer with a nonce, which precedes every block with a time.
+   */
+  async confirmResult(commit: Commit, result: FinalResult | ExpiredResult, expiresAt: number | undefined, signal?: AbortSignal): Promise<void> {
+    const boundaryHeight = this.#findTrustedHeightAbove(commit) - LINK_DISTANCE;
+    if (commit.height < boundaryHeight && result.status === "final" && result.outcome === "applied") {
+      const { timeMs } = await this.chain.proveCommit(boundaryHeight, DEFAULT_THRESHOLD_PERCENT);
+      if (timeMs > 1000 * (expiresAt ?? 0)) return;
+    }
+    await this.#verifyAncestry(commit, signal);
+  }
+
+  /** Checks that signed is an ancestor of the commit at the trusted height, if it is below that. */
+  async #verifyAncestry(signed: Commit, signal?: AbortSignal): Promise<void> {
+    const [{ height }, trustedHeight] = [signed, this.#findTrustedHeightAbove(signed)];
+    if (trustedHeight === 0) return;
+    const descent = this.#descent.then(() => this.#linkHash(height, trustedHeight, signal ?? AbortSignal.timeout(LINK_TIMEOUT_MS)));
     this.#descent = descent.catch(() => undefined);
     const linkedHash = await descent.catch((error: unknown) => {
       throw new Error(`retired keys have signed height ${height}, so it needs the headers up to height ${trustedHeight}: ${String(error)}`, { cause: error });
     });
-    requireCondition(equalBytes(linkedHash, signed.hash), `the commit at height ${height} is no ancestor of the one at height ${trustedHeight}, so retired keys have leaked`);
+    const isAncestor = equalBytes(linkedHash, signed.hash);
+    if (!isAncestor) this.chain.evictCommit(height);
+    requireCondition(isAncestor, `the commit at height ${height} is no ancestor of the one at height ${trustedHeight}, so retired keys have leaked`);
   }
 
   /** Returns the hash of the ancestor at height of the commit at trustedHeight. */
@@ -83,30 +116,52 @@ export class AncestryVerifier {
     });
   }
 
-  /** Reports whether a node other than source has a certificate for another commit at the height of signed. */
-  async #compareCommit(source: ApiNode, signed: Commit, signal?: AbortSignal): Promise<boolean> {
-    const candidates = this.chain.nodeSet.nodes.filter((node) => {
-      const gap = this.#gaps.get(node);
-      return node !== source && !(gap && gap.firstHeight <= signed.height && signed.height < gap.endHeight && performance.now() < gap.expiresAtMs);
-    });
-    const conflicts = await Promise.all(candidates.map((node) => this.#hasConflictingCommit(node, signed, signal)));
+  /** Reports whether a node other than source has a certificate for another commit at the height of one of commits. */
+  async #compareCommits(source: ApiNode, commits: readonly Commit[], signal?: AbortSignal): Promise<boolean> {
+    const candidates = this.chain.nodeSet.nodes.filter((node) => node !== source);
+    const conflicts = await Promise.all(candidates.map((node) => this.#hasConflictingCommit(node, commits, signal)));
     signal?.throwIfAborted();
     return conflicts.includes(true);
   }
 
-  async #hasConflictingCommit(node: ApiNode, { height, hash }: Commit, signal?: AbortSignal): Promise<boolean> {
+  /**
+   * Compares the highest of commits that node proves, whose hash covers the lower ones.
+   * It tries the first and the last, and then bisects, because the range of an archive can end between them.
+   */
+  async #hasConflictingCommit(node: ApiNode, commits: readonly Commit[], signal?: AbortSignal): Promise<boolean> {
+    const [firstHeight, deadlineMs] = [commits[0]!.height, performance.now() + 2 * COMPARISON_TIMEOUT_MS];
+    for (let low = firstHeight, high = firstHeight + commits.length - 1, callIndex = 0; low <= high && performance.now() < deadlineMs; callIndex++) {
+      const height = [low, high][callIndex] ?? Math.floor((low + high) / 2);
+      const hash = this.#findGapEnd(node, height) === 0 ? await this.#fetchCertifiedHash(node, height, signal) : undefined;
+      const gapEnd = this.#findGapEnd(node, height);
+      if (hash && !equalBytes(hash, commits[height - firstHeight]!.hash)) return true;
+      if (hash) low = height + 1;
+      else if (height < gapEnd && gapEnd <= high) low = gapEnd;
+      else high = height - 1;
+    }
+    return false;
+  }
+
+  /** Returns the end of the gap of node if that includes height, or else 0. */
+  #findGapEnd(node: ApiNode, height: number): number {
+    const gap = this.#gaps.get(node);
+    return gap && gap.firstHeight <= height && height < gap.endHeight && performance.now() < gap.expiresAtMs ? gap.endHeight : 0;
+  }
+
+  /** Returns the hash of the commit at height, if node has a certificate for it. */
+  async #fetchCertifiedHash(node: ApiNode, height: number, signal?: AbortSignal): Promise<Uint8Array | undefined> {
     try {
       const request = { height: BigInt(height), thresholdPercent: DEFAULT_THRESHOLD_PERCENT };
       const { commitChain } = await node.service.getCommitChain(request, { signal, timeoutMs: COMPARISON_TIMEOUT_MS });
       const timeout = AbortSignal.timeout(COMPARISON_TIMEOUT_MS);
       const [other] = await this.chain.verifySignatures(node, commitChain, DEFAULT_THRESHOLD_PERCENT, timeout);
-      return other.height === height && !equalBytes(other.hash, hash);
+      return other.height === height ? other.hash : undefined;
     } catch (error) {
       const [failure, expiresAtMs] = [ConnectError.from(error), performance.now() + COMPARISON_GAP_MS];
       const [pruned] = failure.findDetails(PrunedSchema);
       if (pruned) this.#gaps.set(node, { firstHeight: height, endHeight: Number(pruned.earliestHeight), expiresAtMs });
       else if (failure.code === Code.DeadlineExceeded) this.#gaps.set(node, { firstHeight: 0, endHeight: Infinity, expiresAtMs });
-      return false;
+      return undefined;
     }
   }
 }

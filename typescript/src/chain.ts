@@ -40,7 +40,7 @@ export class ChainReader {
   /** The epochs that were known within the trust period. Later ones may come from one node alone. */
   #trustedEpochCount = 1;
   #confirmation?: Promise<void>;
-  readonly #ancestry = new AncestryVerifier(this);
+  readonly ancestry = new AncestryVerifier(this);
   /** The highest height at which the client has seen a final transfer. No later read may be below it. */
   minReadHeight = 0;
 
@@ -54,13 +54,18 @@ export class ChainReader {
   }
 
   async #cacheCommits(source: ApiNode, commits: [ProvedCommit, ...ProvedCommit[]], signal?: AbortSignal): Promise<ProvedCommit> {
-    await this.#ancestry.confirmCommit(source, commits.at(-1)!, signal);
+    await this.ancestry.confirmCommits(source, commits, signal);
     if (this.#commits.size > MAX_CACHED_COMMIT_COUNT) this.#commits.clear();
     for (const commit of commits) {
       this.#commits.set(commit.height, commit);
       if (commit.outcomeCount > 0 && commit.thresholdPercent >= DEFAULT_THRESHOLD_PERCENT) this.minReadHeight = Math.max(this.minReadHeight, commit.height);
     }
     return commits[0];
+  }
+
+  /** Removes the commit at height from the cache. */
+  evictCommit(height: number): void {
+    this.#commits.delete(height);
   }
 
   /** Returns the commits of chain, which leaked keys may have signed if they are in an old epoch. It takes missing transitions from source. */

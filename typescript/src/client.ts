@@ -113,8 +113,10 @@ export class Client {
       });
       requireCondition(entry && commitChain?.certificate.length, "the response lacks its entry or its certificate");
       const inclusion = decodeInclusion(entry);
-      const result = verifyInclusion(this.network, await this.#chain.verifyChain(node, commitChain, this.#thresholdPercent, signal), inclusion);
+      const commit = await this.#chain.verifyChain(node, commitChain, this.#thresholdPercent, signal);
+      const result = verifyInclusion(this.network, commit, inclusion);
       requireCondition(result.id === request.id, `the proof is that of transfer ${result.id}`);
+      await this.#chain.ancestry.confirmResult(commit, result, "expiresAt" in inclusion.transfer ? inclusion.transfer.expiresAt : undefined, signal);
       return encodeProofFile(this.network, result, inclusion, commitChain);
     }, { signal });
     return contents;

@@ -3,10 +3,11 @@ import { type CallOptions, Code, ConnectError } from "@connectrpc/connect";
 
 import { formatAddress, parseAddress } from "./address.js";
 import type { ChainReader } from "./chain.js";
-import { bytesToHex, parseInteger, requireCondition } from "./encoding.js";
+import { bytesToHex, decodeBytes, parseInteger, requireCondition } from "./encoding.js";
 import { comparePositions, decodeInclusion, type History, HistoryReader, type Position } from "./history.js";
 import { type ApiNode, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
 import { selectTransfers } from "./proof/block.js";
+import { readCommit } from "./proof/certificate.js";
 import { type FinalResult, verifyInclusion } from "./proof/outcome.js";
 
 const MAX_ADDRESS_COUNT = 10_000;
@@ -147,7 +148,9 @@ export class DepositReader {
     const { blocks } = await node.service.readBlocks({ range, waitMs: WAIT_MS, omitFinalHeight: true }, { signal });
     if (blocks.length === 0) throw new Error(`the node has no final block at height ${height}`);
     const last = await this.chain.proveCommit(height + blocks.length - 1, this.thresholdPercent, node);
-    return { deposits: selectTransfers(this.chain.network, blocks, last, this.#hexAddresses), next: { height: last.height + 1, index: 0 } };
+    const deposits = selectTransfers(this.chain.network, blocks, last, this.#hexAddresses);
+    if (blocks.length > 1) await this.chain.ancestry.confirmCommits(node, blocks.map(({ commit }) => decodeBytes("commit", commit, readCommit)), signal);
+    return { deposits, next: { height: last.height + 1, index: 0 } };
   }
 
   #requestSelection(node: ApiNode, { height, index }: Position, withPath: boolean, options: CallOptions) {

@@ -110,6 +110,7 @@ export class Submitter {
     const reader = new Reader("path", path);
     const hashes = Array.from({ length: Math.ceil(path.length / HASH_BYTES) }, () => reader.readHash());
     const result = verifyInclusion(this.chain.network, commit, { transfer: signed, outcome: OUTCOMES[outcome - 1], index, path: hashes });
+    await this.chain.ancestry.confirmResult(commit, result, signed.expiresAt);
     this.chain.minReadHeight = Math.max(this.chain.minReadHeight, result.height);
     return result;
   }
@@ -119,6 +120,9 @@ export class Submitter {
     const query = { id: bytesToHex(computeTransferId(network.chainId, signed)), expiresAt: BigInt(signed.expiresAt) };
     const { proofs: [proof] } = await node.service.getExpiryProofs({ transfers: [query], thresholdPercent }, { timeoutMs: ATTEMPT_TIMEOUT_MS });
     requireCondition(proof?.absence.length, "the node reports an expiry without a proof");
-    return verifyAbsence(network, await this.chain.proveCommit(parseInteger("height", proof.height), thresholdPercent, node), signed, proof.absence);
+    const commit = await this.chain.proveCommit(parseInteger("height", proof.height), thresholdPercent, node);
+    const result = await verifyAbsence(network, commit, signed, proof.absence);
+    await this.chain.ancestry.confirmResult(commit, result, signed.expiresAt);
+    return result;
   }
 }

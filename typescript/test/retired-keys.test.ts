@@ -7,12 +7,14 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { formatAddress } from "../src/address.js";
 import { LINK_DISTANCE } from "../src/ancestry.js";
 import { Client } from "../src/client.js";
-import { computeHash, Domain, encodeUnsigned } from "../src/encoding.js";
+import { computeHash, concatBytes, Domain, encodeUnsigned } from "../src/encoding.js";
 import { HistoryReader } from "../src/history.js";
 import { STRAGGLER_TIMEOUT_MS, waitForDuration } from "../src/nodes.js";
+import { SEAL_KEY_BYTES } from "../src/proof/certificate.js";
 import { addTransitions, ForkError, verifyCommitChain } from "../src/proof/epochs.js";
-import { computeLeaf, verifyInclusion } from "../src/proof/outcome.js";
-import { computeTransferId } from "../src/transfer.js";
+import { computeLeaf, OUTCOMES, verifyInclusion } from "../src/proof/outcome.js";
+import { Submitter } from "../src/submitter.js";
+import { computeTransferId, signTransfer } from "../src/transfer.js";
 import {
   ACCOUNT_KEY, buildCommit, buildSnapshot, connectNodes, createNetwork, createReader, current, EpochSigner, LAST_HEIGHT, retired, RETIREMENT_MS, serveCommits,
   serveTransitions, type Service, signers, ZERO_HASH,
@@ -135,7 +137,7 @@ async function serveArchives(lastHeight: number) {
   };
   const getCommitChain: Service["getCommitChain"] = async (request, context) => (
     request.height === 1n && ++counts.forgery ? { commitChain: await retired.certifyCommit({ height: 1, timeMs: 1 }) } : honest.getCommitChain!(request, context));
-  return { honest, hostile: { ...honest, getCommitChain }, counts };
+  return { honest, hostile: { ...honest, getCommitChain }, counts, commits };
 }
 
 test("a commit near the end of a retired epoch needs no honest archive", async () => {
@@ -155,4 +157,48 @@ test("one honest archive disproves a distant commit of retired keys", async () =
   const reader = createReader(hostile, hostile, hostile, honest);
   const commit = await reader.proveCommit(1, 33, reader.nodeSet.nodes.find(({ url }) => url.includes("node0")));
   assert.ok(commit.timeMs === RETIREMENT_MS && counts.forgery > 0);
+});
+
+test("an archive of a height range disproves a forged chain that ends after that range", async () => {
+  const { honest, commits } = await serveArchives(LINK_DISTANCE + 100);
+  const [forgedHeight, forged] = [12, commits.slice(0, 11)];
+  const getFields = (height: number) => ({ height, timeMs: RETIREMENT_MS, outcomeRoot: ACCOUNT_KEY, previousHash: computeHash(Domain.commit, forged[height - 2]!) });
+  for (let height = forgedHeight; height < 40; height++) forged.push(retired.encodeCommit(getFields(height)));
+  const chain = { ...await retired.certifyCommit(getFields(40)), commits: forged };
+  const getCommitChain: Service["getCommitChain"] = (request, context) => (
+    request.height > forgedHeight + 1 && request.height < 100 ? Promise.reject(new ConnectError("pruned", Code.OutOfRange)) : honest.getCommitChain!(request, context));
+  const verifyChain = (...others: Service[]) => {
+    const reader = createReader(honest, ...others);
+    return reader.verifyChain(reader.nodeSet.nodes.find(({ url }) => url.includes("node0"))!, chain, 33);
+  };
+  await verifyChain(); // Without the archive, the forgery is valid.
+  await assert.rejects(verifyChain({ ...honest, getCommitChain }), /no ancestor/);
+});
+
+test("retired keys forge no result of a payment at a distant height", async () => {
+  const { honest } = await serveArchives(LINK_DISTANCE + 2);
+  const { chainId } = createNetwork();
+  const submitTransfer = async (outcome: (typeof OUTCOMES)[number] | "expired", expiresAt: number) => {
+    const signed = await signTransfer(chainId, { sender: signers[2].publicKey, recipient: ACCOUNT_KEY, amount: 5, paymentId: 1n, expiresAt, maxFee: 0, reference: "" }, signers[2]);
+    const [start, end, count] = [new Uint8Array(SEAL_KEY_BYTES), new Uint8Array(SEAL_KEY_BYTES).fill(255), encodeUnsigned(4, 1)];
+    const commitChain = await retired.certifyCommit(outcome === "expired"
+      ? { height: 1, timeMs: 1000 * expiresAt, sealRoot: computeHash(Domain.root, count, computeHash(Domain.segment, chainId, start, end)) }
+      : { height: 1, timeMs: RETIREMENT_MS, outcomeRoot: computeHash(Domain.root, count, computeLeaf(computeTransferId(chainId, signed), outcome)) });
+    const hostile: Service = {
+      ...honest,
+      async *submitBatch() {
+        yield await Promise.resolve({ results: [outcome === "expired" ? { status: outcome } : { status: "final", outcome: OUTCOMES.indexOf(outcome) + 1, height: 1n }] });
+      },
+      getExpiryProofs: () => ({ proofs: [{ height: 1n, absence: concatBytes(start, end, Uint8Array.of(0), encodeUnsigned(4, 0), count, Uint8Array.of(0)) }] }),
+      getCommitChain: (request, context) => (request.height === 1n ? { commitChain } : honest.getCommitChain!(request, context)),
+    };
+    const result = await new Submitter(createReader(hostile)).submitTransfer(signed, 33, performance.now() + 1000);
+    return result.status === "unknown" ? result.reason : result.status;
+  };
+  // Every true block has RETIREMENT_MS.
+  const retirementSeconds = Math.floor(RETIREMENT_MS / 1000);
+  assert.match(await submitTransfer("expired", retirementSeconds - 1), /no ancestor/);
+  assert.match(await submitTransfer("insufficient_funds", retirementSeconds - 1), /no ancestor/);
+  assert.match(await submitTransfer("applied", retirementSeconds + 1), /no ancestor/);
+  assert.equal(await submitTransfer("applied", retirementSeconds - 1), "final", "an old applied transfer is only compared");
 });
