@@ -23,14 +23,20 @@ func waitForDatagramSocket(t *testing.T, mesh *Mesh, id transport.PeerID) (*conn
 	return link, link.datagrams.Load()
 }
 
-// confirmDatagramPath sends one message, which takes the connection and causes a probe.
+// confirmDatagramPath sends messages, which take the connection, until one causes a probe.
 func confirmDatagramPath(t *testing.T, sender, receiver *Mesh) (*connection, *datagramSocket) {
 	waitForDatagramSocket(t, receiver, transport.PeerID(sender.selfIndex))
 	link, socket := waitForDatagramSocket(t, sender, transport.PeerID(receiver.selfIndex))
-	sender.Send(link.peer.id, transport.LaneDatagram, []byte{1})
-	if message := receiveData(t, receiver.Live); !bytes.Equal(message.Data, []byte{1}) {
-		t.Fatalf("received %v, expected the message that caused the probe", message.Data)
-	}
+	// A message that is queued behind the connection's first stream data causes no probe.
+	testutil.WaitUntil(t, testTimeout, "a message has caused a probe", func() bool {
+		sender.Send(link.peer.id, transport.LaneDatagram, []byte{1})
+		if message := receiveData(t, receiver.Live); !bytes.Equal(message.Data, []byte{1}) {
+			t.Fatalf("received %v, expected the message that caused the probe", message.Data)
+		}
+		socket.mutex.Lock()
+		defer socket.mutex.Unlock()
+		return socket.nextProbeTime != 0 || socket.acknowledgedSequence > 0
+	})
 	testutil.WaitUntil(t, testTimeout, "a probe has confirmed the path", func() bool {
 		socket.mutex.Lock()
 		defer socket.mutex.Unlock()
