@@ -42,7 +42,7 @@ func TestKnownIssueArchiveThatRestoredASnapshotLacksTheActivationState(t *testin
 	parameters.Rules, parameters.TransferFee, parameters.SnapshotInterval, parameters.EraRounds = chain.RulesVersion1, 0, 16, 8
 	nodes := createNodesWithParameters(t, []chain.Weight{1000, 1}, parameters)
 	source, late := nodes[0], nodes[1]
-	source.settings.Storage.Archive = true
+	source.settings.Storage.Archive, source.settings.Consensus.IdleRound = true, source.settings.Consensus.MinRound
 	source.startNode(t)
 	source.waitForMetricsPage(t, "/readyz/archive", http.StatusOK, "")
 	source.waitForSnapshot(t, 4*parameters.SnapshotInterval)
