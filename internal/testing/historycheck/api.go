@@ -124,6 +124,7 @@ type Request struct {
 	Range             *BlockRange `json:"range,omitempty"`
 	WithProof         bool        `json:"with_proof,omitempty"`
 	WaitForNewBlocks  bool        `json:"wait_for_new_blocks,omitempty"`
+	FirstEpoch        int         `json:"first_epoch,omitempty"`
 	// HasHexRecipients is only recorded. It omits the conversion of the recipients to Bech32m.
 	HasHexRecipients bool `json:"has_hex_recipients,omitempty"`
 }
@@ -167,7 +168,8 @@ type Response struct {
 		ValidatorIndex int  `json:"validator_index"`
 		IsConnected    bool `json:"is_connected"`
 	} `json:"peers,omitempty"`
-	Evidence []Evidence `json:"evidence,omitempty"`
+	Evidence    []Evidence `json:"evidence,omitempty"`
+	Transitions [][]byte   `json:"transitions,omitempty"`
 }
 
 // Call is one recorded request with its response. HTTPStatus is 0 after a transport error.
@@ -225,6 +227,9 @@ func (n *Node) callTagged(method, tag string, request Request) *Call {
 	c.recordMutex.Lock()
 	c.record.Calls = append(c.record.Calls, call)
 	c.recordMutex.Unlock()
+	if epoch := parseLimitingEpoch(&call.Response); epoch != 0 && method != "ListTransitions" {
+		n.callMethod("ListTransitions", Request{FirstEpoch: epoch}) // checkThresholdRefusal needs it.
+	}
 	return call
 }
 

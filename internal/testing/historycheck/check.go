@@ -275,6 +275,10 @@ func (k *Checker) checkCall(call *Call) {
 	if !call.isSuccess() && (k.isStopping(call) || k.isChangingRole(call)) {
 		return
 	}
+	if epoch := parseLimitingEpoch(response); epoch != 0 {
+		k.checkThresholdRefusal(call, epoch)
+		return
+	}
 	if !call.isSuccess() && response.Code != "resource_exhausted" {
 		k.expect(slices.Contains(strings.Fields(errorCodesByMethod[call.Method]), response.Code), "error-code "+response.Code, call, "%s", response.Message)
 	}

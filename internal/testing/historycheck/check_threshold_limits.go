@@ -1,0 +1,75 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// This file follows "Changes of the validator set" of docs/threat-model.md. Every node's anchor is the genesis.
+
+// maxTransitionAge limits how long before a refusal its transition was listed, since a heavier certificate can raise its threshold.
+const maxTransitionAge = 5 * time.Second
+
+var limitingEpochPattern = regexp.MustCompile(`threshold unreachable from the anchor: the change to epoch (\d+) `)
+
+// parseLimitingEpoch returns the epoch whose transition response gives as the reason of its refusal, or 0.
+func parseLimitingEpoch(response *Response) (epoch int) {
+	if match := limitingEpochPattern.FindStringSubmatch(response.Message); match != nil && response.Code == "failed_precondition" {
+		epoch, _ = strconv.Atoi(match[1])
+	}
+	return epoch
+}
+
+// verifyTransition returns the threshold of the transition to epoch, from the signatures of its certificates.
+func (r *Record) verifyTransition(epoch int, encoded []byte) (threshold int, err error) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("%v", failure)
+		}
+	}()
+	reader, oldSet, newSet := &byteReader{encoded}, r.listSets()[epoch-1], r.listSets()[epoch]
+	reader.readBytes(reader.readVarint())
+	commits, threshold, err := r.verifyCommitChain(&CommitChain{Certificate: reader.readBytes(reader.readVarint())})
+	if err != nil {
+		return 0, err
+	}
+	requireProof(getCommitEpoch(commits[0]) == epoch-1, "the certificate is of another epoch")
+	first, weight, total := &byteReader{reader.readBytes(reader.readVarint())}, 0, oldSet.getTotalWeight()
+	if len(first.remaining) > 0 {
+		first.readCommit()
+		for _, signed := range r.readHeaders(newSet, first) {
+			if old := oldSet[signed.creator]; old.PublicKey == newSet[signed.creator].PublicKey {
+				weight += old.Weight
+			}
+		}
+	}
+	return max(threshold, 100*(3*weight-total)/(3*total)), nil
+}
+
+// checkThresholdRefusal requires a recorded transition to epoch whose threshold is below that of call.
+func (k *Checker) checkThresholdRefusal(call *Call, epoch int) {
+	threshold := getThreshold(call)
+	if call.Method == "ListAccountTransfers" {
+		threshold = cmp.Or(call.Request.Threshold, k.Nodes[call.Node].Threshold)
+	}
+	first, _ := slices.BinarySearchFunc(k.Calls, call.Start-maxTransitionAge, func(other *Call, end time.Duration) int { return cmp.Compare(other.End, end) })
+	isLimited := slices.ContainsFunc(k.Calls[first:], func(listing *Call) bool {
+		if listing.Request.FirstEpoch != epoch || len(listing.Response.Transitions) == 0 {
+			return false
+		}
+		limit, err := k.verifyTransition(epoch, listing.Response.Transitions[0])
+		return err == nil && limit < threshold
+	})
+	k.expect(isLimited, "P4-reachable-threshold-refused", call, "no transition to epoch %d is below %d%%: %s", epoch, threshold, call.Response.Message)
+	if position, isOrdered := k.positions[call.Request.ID]; isOrdered && call.Method == "LookupTransfer" {
+		k.expectNotReported(call, "P3-final-becomes-unreachable", position.Height, threshold, call.Response.Message)
+	} else if call.Method == "ReadBlocks" {
+		k.expectNotReported(call, "P3-final-becomes-unreachable", max(call.Request.Range.FromHeight, 1), threshold, call.Response.Message)
+	}
+}
