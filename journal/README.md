@@ -126,6 +126,13 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Charging peers for CPU time](decisions/work-budget.md)
 - [Requests for old payloads made the loop wait for the disk](decisions/work-on-the-loop.md)
 - [The worst attack without equivocation](decisions/worst-attack.md)
+- [Blocks whose verdict an earlier build left to chance](decisions/ambiguous-verdicts.md)
+- [The anchor of a node](decisions/anchor-of-a-node.md)
+- [Commits that retired keys have signed](decisions/commits-of-retired-keys.md)
+- [Where an exported chain ends](decisions/end-of-an-exported-chain.md)
+- [Rules version 3 without a new header layout](decisions/rules-version-3.md)
+- [Stored seals and outcome trees](decisions/stored-seals.md)
+- [Which process has a validator's weight](decisions/weight-of-a-standby.md)
 
 ## Bugs
 
@@ -139,81 +146,105 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [An advertised name led peers to their own host](bugs/advertised-loopback-names.md)
 - [An advertised wildcard directed dials at a node's own host](bugs/advertised-mapped-wildcard.md)
 - [The advice after two exports paid twice](bugs/advice-after-two-exports.md)
+- [A final transfer was not found if all queried nodes lagged](bugs/all-queried-nodes-lagged.md)
 - [`verify` accepted a proof file with a false amount](bugs/ambiguous-json.md)
 - [Floods of refused calls and HTTP/2 control frames](bugs/api-floods.md)
+- [The archive of an exported chain proved no past balance, and lacked the last block](bugs/archive-of-an-exported-chain.md)
 - [An archive's source could fill its log and memory](bugs/archive-source-filled-the-log.md)
 - [An archive followed the redirects of its source](bugs/archive-source-redirects.md)
 - [An archive that lost its configuration pruned its history](bugs/archive-without-configuration.md)
 - [The final audit stalled 300 validators on one machine](bugs/audit-on-one-disk.md)
+- [A backup from before a key rotation did not start](bugs/backup-from-before-a-rotation.md)
+- [A successor proved the exported balance for earlier times](bugs/balance-before-the-genesis.md)
 - [A voting node gave `no_quorum` for a balance](bugs/balance-error-named-the-wrong-cause.md)
 - [Stored blocks had no proof](bugs/blocks-without-proofs.md)
 - [The testbed's audit and the devnet failed on a node that was briefly unavailable](bugs/brief-unavailability-in-tools.md)
 - [A new observer rarely reached 50%](bugs/certificate-in-a-gap-starved-an-observer.md)
 - [A late upgrade deleted the certificate of the last blocks](bugs/certificate-only-segment.md)
 - [Over two sites, clients and observers did not reach 50%](bugs/certificates-over-several-sites.md)
+- [In a stall, a change applied after its expiry](bugs/change-applied-after-its-expiry.md)
+- [An accepted change left only suspended leaders](bugs/change-left-no-leader.md)
+- [An accepted change brought the banned weight to 33%](bugs/change-raised-the-banned-weight.md)
+- [Three faults of changes around a stall](bugs/changes-around-a-stall.md)
+- [`check-config` accepted a file with which an archive could not start](bugs/check-config-and-the-archive-key.md)
 - [A `chown` after a crash counted as a copy](bugs/chown-counts-as-a-copy.md)
 - [A home that stopped cleanly during its registration counted as a crashed one](bugs/clean-stop-during-a-registration.md)
 - [Client and process tests that failed on a busy machine](bugs/client-and-process-tests-under-load.md)
 - [One validator made `verify.js` reject every proof](bugs/cofactored-signatures-in-javascript.md)
 - [Two faulty blocks suspended all backup leaders of a round](bugs/complaints-about-backup-leaders.md)
+- [A confirmation after a rotation was discarded](bugs/confirmation-after-a-rotation.md)
 - [The retry of an own final payment reported a conflict](bugs/conflict-of-a-later-nonce.md)
 - [Connection resets kept a moved home from starting](bugs/connection-resets-delay-a-moved-home.md)
 - [Connection resets keep a paused validator from signing](bugs/connection-resets-delay-a-paused-validator.md)
 - [The documents contradicted each other](bugs/contradictions-in-the-documents.md)
 - [A copy of an archive's files overwrote or hid final blocks](bugs/copied-block-files.md)
+- [A copy became the first home of a rotated key](bugs/copy-became-the-first-home-of-a-rotated-key.md)
+- [Valid CSV headers were refused with a wrong cause](bugs/csv-headers-with-line-breaks.md)
 - [Damage that a peer found in an old snapshot cost the whole ledger](bugs/damaged-superseded-file.md)
 - [Two tests had data races of their own](bugs/data-races-in-tests.md)
 - [A dead connection to a peer of the second version confirmed a start](bugs/dead-connection-confirmed-a-start.md)
+- [A deposit stream accepted a position of the exported chain](bugs/deposit-position-of-an-exported-chain.md)
 - [A devnet left its directory after SIGHUP](bugs/devnet-hangup.md)
 - [The dial timeout covered the name lookup](bugs/dial-timeout-and-dns.md)
 - [Validators that each lacked another block stalled](bugs/different-damaged-blocks.md)
+- [A restored disk image signed twice and gave an old final height](bugs/disk-image-on-a-running-host.md)
 - [One node made a valid transfer end as `invalid_signature`](bugs/disproved-refusals.md)
 - [`TestLatency` crashed under the race detector](bugs/due-timers-in-synctest.md)
-- [Resends and hedges fed an overload](bugs/resends-fed-the-overload.md)
-- [Silent nodes and short timeouts defeated the client's windows](bugs/overloaded-client-windows.md)
-- [One slow clock in a bare quorum made every round longer than the last](bugs/slow-clock-in-a-bare-quorum.md)
-- [A change of a node's role dropped the transfers that it had accepted](bugs/role-change-dropped-the-pool.md)
-- [A standby that connected first kept its validator from signing](bugs/standby-displaced-a-first-home.md)
-- [The second of two needed validators waited for another stall](bugs/second-resumption-waited-again.md)
-- [A validator with a fast clock served nothing for 30 s after a loss of data](bugs/fast-clock-after-a-loss-of-data.md)
-- [A restored archive sometimes catches up slowly](bugs/restored-archive-catches-up-slowly.md)
 - [`refused` beside `final` in one response](bugs/duplicates-in-a-request.md)
 - [A payload was taken for a frame of the block store](bugs/embedded-frames.md)
-- [Eras shorter than a round trip](bugs/eras-shorter-than-a-round-trip.md)
 - [Equal payments were still both reported as applied](bugs/equal-payments-without-a-proof.md)
+- [Era notices paused an honest peer](bugs/era-notices-paused-a-peer.md)
+- [One signer's era number made stored certificates invalid](bugs/era-number-of-a-hostile-signer.md)
+- [Eras shorter than a round trip](bugs/eras-shorter-than-a-round-trip.md)
 - [Blocks before a gap lost their proof after each start](bugs/evicted-certificate-before-a-gap.md)
+- [Evidence of a future era accused the next key of its index](bugs/evidence-of-a-future-era.md)
 - [`transfer.js` hid a payment, or reported one payment four times](bugs/example-pays-twice.md)
 - [transfer.js repeated its previous payment](bugs/example-reuses-a-nonce.md)
+- [A payment that expired within the last exported blocks was never settled](bugs/expiry-in-the-last-exported-blocks.md)
+- [No archive proved an expiry near the boundary of two ranges](bugs/expiry-near-an-archive-boundary.md)
 - [`export` advised repeating a complete import](bugs/export-advice-after-a-complete-import.md)
+- [`export` accepted a home that had lost its data](bugs/export-after-a-lost-disk.md)
+- [`export` succeeded below the certificate of a later epoch](bugs/export-below-a-stored-epoch.md)
 - [`export` succeeded below an imported certificate](bugs/export-below-an-imported-certificate.md)
 - [`export` succeeded below imported blocks](bugs/export-below-imported-blocks.md)
 - [`export` disabled the verification of a later upgrade](bugs/export-ended-the-upgrade-verification.md)
 - [Export took empty data directories for a discarded signing state](bugs/export-from-empty-directories.md)
+- [A rebuilt home, or a backup from before the first start, counted with its weight in an export](bugs/export-of-a-home-without-its-last-vote.md)
+- [The highest export omitted final transfers, and its seal called them expired](bugs/export-omitted-a-reported-block.md)
 - [`export` refused an intact log](bugs/export-refused-an-intact-log.md)
+- [A test of `export` restored blocks of an earlier era](bugs/export-test-crossed-an-era.md)
 - [`export` wrote old balances on a node with a high threshold](bugs/export-threshold.md)
+- [After a stall on an uncertified removal, every export had weight 0](bugs/export-weight-rounded-to-zero.md)
 - [`export` took a missing log for a discarded one](bugs/export-with-a-missing-log.md)
 - [`export` accepted an older batch file of the same era](bugs/export-with-an-older-batch-file.md)
 - [`export` wrote old balances when the log was damaged or discarded](bugs/export-without-log.md)
 - [False attestations delay a resumption beyond 10 rounds](bugs/false-attestations-delay-a-resumption.md)
 - [An honest validator reported that it was banned](bugs/false-ban-in-the-status.md)
 - [One false height made `blocks` and `history` time out](bugs/false-height-exhausted-the-default-timeout.md)
+- [Two false reasons](bugs/false-reasons.md)
 - [The only process with a key disconnected as a second home](bugs/false-second-home.md)
+- [A fast client clock executed a scheduled payment early](bugs/fast-client-clock.md)
+- [A validator with a fast clock served nothing for 30 s after a loss of data](bugs/fast-clock-after-a-loss-of-data.md)
+- [Fast clocks of over a third advanced the block time for good](bugs/fast-third-advanced-the-time.md)
+- [A faucet amount that `check-config` accepted prevented the start](bugs/faucet-and-a-changed-minimum.md)
 - [The faucet exceeded its limits](bugs/faucet-limits.md)
 - [Two simulated faults took no effect](bugs/faults-without-effect.md)
 - [An archive could not prove the blocks that it had fetched from another archive](bugs/filled-gap-without-a-certificate.md)
 - [Gap fillers exhausted `MaxInFlight`](bugs/fillers-exhausted-max-in-flight.md)
 - [A node with an old disk said that the order ended early](bugs/final-height-of-an-old-disk.md)
 - [An address that accepted TCP hid the other addresses of a name](bugs/first-address-fails-the-handshake.md)
+- [A node kept the first valid transition, however light](bugs/first-transition-was-kept.md)
 - [One validator could exhaust the relay budgets of others](bugs/flood-exhausted-a-relay-budget.md)
 - [Floods that delay a resumption beyond 10 s](bugs/floods-and-resumption.md)
 - [The log of a validator that only followed the chain grew without bound](bugs/follower-log-grew.md)
 - [Formatting a key printed its seed](bugs/formatted-seed.md)
+- [A former holder kept its key's connections from a confirmed home](bugs/former-holder-blocked-a-confirmed-home.md)
 - [A restarted node refused a transfer that a peer had forwarded first](bugs/forwarded-then-submitted.md)
-- [A ready observer held a transfer for over 15 s](bugs/observer-forwards-to-a-standby.md)
 - [Forwards flooded a slow uplink](bugs/forwards-on-a-slow-uplink.md)
 - [A suspended attacker framed no relays](bugs/framed-relays-without-a-turn.md)
 - [After a full disk, a lower cap did not help](bugs/full-disk-start.md)
 - [A lower cap did not free a full disk with one segment of version 1](bugs/full-disk-with-one-old-segment.md)
+- [On a halted chain, a validator never fetched what it lacked](bugs/halted-chain-never-repaired.md)
 - [A hardware signer's payments were `unknown` for good after pruning](bugs/hardware-wallet-after-pruning.md)
 - [The end of a partition confirmed a superseded process](bugs/healed-partition-confirmed-a-start.md)
 - [A validator with over a third of the weight forked after a missed takeover](bugs/heavy-validator-misses-a-takeover.md)
@@ -243,10 +274,12 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [An archive that responded last hid deposits](bugs/late-archive-hid-deposits.md)
 - [A late proof made the client select an old state](bugs/late-proof-selected-an-old-state.md)
 - [Late resumptions at 300 validators](bugs/late-resumptions.md)
+- [Late transfers sustained an overload](bugs/late-transfers-sustained-an-overload.md)
 - [A layered bomb cost some nodes twice as much as others](bugs/layered-bomb-pages.md)
 - [A rebuild of the ledger executed an adopted block](bugs/ledger-rebuild-executed-an-adopted-block.md)
 - [A damaged ledger waited for an operator, and damaged blocks for a reader](bugs/ledger-rebuild.md)
 - [Symbolic links split the record of a key's nonces](bugs/linked-nonce-files.md)
+- [One long catch-up response left an archive without proofs](bugs/long-chain-of-commits.md)
 - [A long idle round made healthy validators unready](bugs/long-idle-round-made-validators-unready.md)
 - [A look-up waited twice for a paused node](bugs/lookup-waited-twice.md)
 - [Lost and damaged blocks](bugs/lost-blocks.md)
@@ -259,12 +292,16 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A restart on saturated cores exceeded 256 MiB](bugs/memory-of-a-replay.md)
 - [An index accepted a page of another file](bugs/misplaced-index-page.md)
 - [A resumption of 11 rounds after a missed summit](bugs/missed-summits.md)
+- [Two valid transfers of the key -B stopped the chain](bugs/negative-base-point.md)
 - [A resumed node gave `not_found` for a final transfer](bugs/negative-lookup-after-a-pause.md)
 - [A healthy node denied a transfer of one of its latest blocks](bugs/negative-results-during-execution.md)
+- [A new home refused the keys and names of later epochs](bugs/new-home-judged-by-the-genesis.md)
+- [A new key that led the first round of its epoch crashed validators](bugs/new-key-led-the-first-round.md)
 - [A validator returned to `no_quorum` just after a stall ended](bugs/no-quorum-after-a-stall-ends.md)
 - ["Not sent" was paid by the next command](bugs/nonce-file-write-failure.md)
 - [A paid transfer was not found after the validators first pruned](bugs/not-found-after-a-first-pruning.md)
 - [Observers flooded their own links after a stall](bugs/observer-forward-floods.md)
+- [A ready observer held a transfer for over 15 s](bugs/observer-forwards-to-a-standby.md)
 - [Observers' wrong signatures blocked the loop](bugs/observer-forwards.md)
 - [An observer stayed with a minority partition for over 10 s](bugs/observer-in-a-minority-partition.md)
 - [A new observer started slowly in a partial upgrade](bugs/observer-in-a-partial-upgrade.md)
@@ -277,15 +314,18 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Two observers with one key evicted each other](bugs/observers-with-one-key.md)
 - [An original registered with an obsolete acceptance, and was banned](bugs/obsolete-acceptance-of-a-registration.md)
 - [A spent balance at the current height](bugs/old-balance-at-a-new-height.md)
+- [An old height or balance was marked as current](bugs/old-height-marked-as-current.md)
 - [A lagging node gave an old nonce as current](bugs/old-nonce-behind-a-slow-link.md)
 - [A reconnection of an old validator paused finality](bugs/old-peer-reconnection.md)
 - [A node gave an old state as current at the end of a short fault](bugs/old-state-after-a-short-fault.md)
 - [One lying node made reads fail that an honest node could prove](bugs/one-lying-node-of-two.md)
+- [One of several nodes chose the epoch of a client with an old genesis](bugs/one-node-chose-the-epoch.md)
 - [One lying node held a client back](bugs/one-node-holds-a-client.md)
 - [An outage counted as a link that is too slow](bugs/outage-as-failed-trial.md)
 - [The fuzzer reported that a changed commit verifies](bugs/outdated-fuzz-corpus.md)
 - [Nodes of the previous release counted as faulty](bugs/outdated-nodes.md)
 - [A new payment took the id of the previous one](bugs/outdated-nonces.md)
+- [Silent nodes and short timeouts defeated the client's windows](bugs/overloaded-client-windows.md)
 - [`transfer --nonce-file KEY` destroyed the key](bugs/overwritten-key.md)
 - [A second start forgot that the log was overwritten](bugs/overwritten-log-is-forgotten.md)
 - [A wallet took its own transfer for another program's](bugs/own-transfer-ended-a-run.md)
@@ -295,56 +335,77 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A pause stalled a line of validators](bugs/pause-stalled-a-line.md)
 - [One paused peer throttled a validator that is a quorum alone](bugs/paused-peer-delayed-every-drain.md)
 - [One paused peer interrupted the service of a validator on a narrow link](bugs/paused-peer-on-a-narrow-link.md)
+- [`pay` sent other text than its user meant](bugs/pay-sent-ambiguous-rows.md)
+- [`pay` paid rows again with another `--out` or an older journal](bugs/pay-with-another-journal.md)
 - [Each payment downloaded its block](bugs/payload-per-payment.md)
 - [One client ended the waits of others](bugs/pending-result-shares.md)
 - [A power loss after a move emptied the copied files](bugs/power-loss-after-a-move.md)
 - [One preempted request delayed the health probes for seconds](bugs/preempted-probe-delayed-the-next.md)
 - [Private proposals on narrow uplinks delay a resumption beyond 10 s](bugs/private-proposals-delay-a-resumption.md)
+- [A datagram test waited for a probe that was never sent](bugs/probe-behind-stream-data.md)
 - [A proof request called a stored block pruned](bugs/proof-beyond-a-gap.md)
+- [The split of an archive hid the proofs of high thresholds](bugs/proof-in-the-next-range.md)
 - [A node without a quorum denied the proof of a final transfer](bugs/proof-not-found-without-a-quorum.md)
 - [Readers above 33% stopped for good after a long outage](bugs/proofs-after-a-long-outage.md)
 - [A resend ended as `nonce_pruned` while the archive was still responding](bugs/pruned-nonce-beside-a-slow-archive.md)
 - [A start failed on space that it had just pruned](bugs/pruned-space-was-not-free-yet.md)
 - [A queued batch could penalize the next observer in its slot](bugs/queued-batch-of-a-closed-connection.md)
 - [`history --to` ignored its timeout, and a new stall left the output empty](bugs/range-timeouts.md)
+- [A read could omit the client's own final payment](bugs/read-after-an-own-result.md)
 - [An observer skipped the read index after a finished upgrade](bugs/read-index-skipped-after-an-upgrade.md)
 - [With a read-only key directory, the retry of a paid transfer was `refused`](bugs/read-only-key-refused-a-paid-retry.md)
 - [Nodes that served without a quorum, or accepted transfers while behind](bugs/ready-without-a-quorum.md)
 - [A rebuild kept its validator stopped after the chain had resumed](bugs/rebuild-after-a-resumption.md)
 - [The rebuild of a ledger exceeded the disk cap](bugs/rebuild-beyond-the-cap.md)
+- [A rebuild missed the units that standbys held](bugs/rebuild-missed-units-at-standbys.md)
 - [A rebuild replaced final blocks](bugs/rebuild-replaces-final-blocks.md)
 - [A rebuilt validator signed twice, or the rebuild never ended](bugs/rebuild-signs-twice.md)
 - [A rebuild refused without a direct link to every validator](bugs/rebuild-without-a-direct-link.md)
+- [A recovered validator in standby mode reported an older balance](bugs/recovered-validator-in-standby-mode.md)
 - [A paid payment went from unknown to refused](bugs/refusal-after-acceptance.md)
 - [A node refused a transfer that it had forwarded, after a restore or a burst](bugs/refusals-after-a-lost-home.md)
 - [A restarted node refused transfers that it had taken or reported](bugs/refusals-after-a-restart.md)
+- [A change that was reported as refused applied later](bugs/refused-change-applied-later.md)
 - [Two refused payments became one](bugs/refused-equal-payments.md)
 - [After one overload, the Go client resent a sender's transfers one at a time](bugs/refused-nonces-resent-singly.md)
 - [A validator that rejoined went back to the start of the era](bugs/rejoining-validator-went-back.md)
 - [Accepted transfers that reached no leader](bugs/relayed-entries.md)
 - [A start needed direct links](bugs/relayed-start-up.md)
+- [Only a removed validator had the last blocks of its epoch](bugs/removed-validator-held-the-last-blocks.md)
+- [A removed validator needed an observer slot to deliver its transition](bugs/removed-validator-needed-an-observer-slot.md)
 - [A repair deleted intact blocks that it could not verify yet](bugs/repair-keeps-unproven-frames.md)
+- [Repeated submissions of a change got a validator disconnected](bugs/repeated-changes-flooded-peers.md)
+- [A repeated refusal made an archive skip blocks](bugs/repeated-refusal-forced-a-snapshot.md)
 - [One client's copies of a transfer excluded the resends of all others](bugs/repeated-waiters-excluded-resends.md)
 - [A replaced nonce leaves unfunded transfers in the pool](bugs/replaced-nonce-backlog.md)
 - [An observer resumed 11 s after a heal](bugs/replaced-validators.md)
+- [A resend of a final transfer ended as `unknown`](bugs/resend-of-a-final-transfer-timed-out.md)
+- [Resends and hedges fed an overload](bugs/resends-fed-the-overload.md)
 - [A copy that restarted during its takeover stalled the chain](bugs/restart-during-a-takeover.md)
 - [A restart of a superseded home published its second signature](bugs/restart-of-a-superseded-home.md)
 - [A restart of a waiting moved home overtook its original](bugs/restart-of-a-waiting-moved-home.md)
 - [A restarted waiting home halts its original and abstains](bugs/restarted-waiting-home-halts-its-original.md)
 - [A restore hid the last reported block of a lost log](bugs/restore-after-a-lost-log.md)
 - [A restore among many silent peers never finished](bugs/restore-among-silent-peers.md)
+- [A restored archive sometimes catches up slowly](bugs/restored-archive-catches-up-slowly.md)
 - [A restored home signed twice](bugs/restored-home-signs-twice.md)
-- [Era notices paused an honest peer](bugs/era-notices-paused-a-peer.md)
+- [Retired keys chose how their commit was checked, and caused a second payment](bugs/retired-keys-chose-their-check.md)
+- [Retired keys could forge a history, a past balance or a receipt](bugs/retired-keys-forged-histories.md)
 - [Retired keys could prove a result for a new transfer](bugs/retired-keys-proved-new-results.md)
 - [A node retracted final blocks after a restart or in catch-up](bugs/retracted-final-heights.md)
 - [`transfer --nonce` paid twice after an export](bugs/retry-after-an-export.md)
 - [The retry of a pruned payment never reached the archive](bugs/retry-never-reached-the-archive.md)
 - [A returned validator never learned the thresholds of its absence](bugs/returned-validator-missed-a-threshold.md)
 - [A returning peer let both homes of a sole quorum sign](bugs/returning-peer-released-both-homes.md)
+- [A change of a node's role dropped the transfers that it had accepted](bugs/role-change-dropped-the-pool.md)
 - [One start of the first release deleted the blocks of a migrated home](bugs/rollback-deletes-blocks.md)
+- [A key rotation lost a validator's address, and stranded its downstream observers](bugs/rotation-lost-addresses-and-upstreams.md)
+- [A key rotation stopped a validator whose `node.key` is mounted](bugs/rotation-with-a-mounted-key.md)
 - [The repair of a file without a marker deleted intact blocks](bugs/salvaged-blocks-with-new-accounts.md)
+- [`resolve --seal` reported the fee 0 and no time](bugs/seal-result-had-no-fee.md)
 - [A second move during a takeover counted as a crash](bugs/second-move-during-a-takeover.md)
 - [A second move of a waiting home needed two confirmations](bugs/second-move-needed-two-confirmations.md)
+- [The second of two needed validators waited for another stall](bugs/second-resumption-waited-again.md)
 - [A superseded process published its second signature in proofs and evidence](bugs/second-signature-in-proofs.md)
 - [A second stop during a takeover leaves the key without a signer](bugs/second-stop-during-a-takeover.md)
 - [The second verification hid reported blocks](bugs/second-verification-hid-blocks.md)
@@ -356,6 +417,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [One validator held a restarted validator's fetch at one unit per response](bugs/single-unit-responses.md)
 - [Slow accepts delayed the detection of a silent host](bugs/slow-accepts.md)
 - [A steady reader could not pass a full block](bugs/slow-api-readers.md)
+- [One slow clock in a bare quorum made every round longer than the last](bugs/slow-clock-in-a-bare-quorum.md)
 - [Peers that read slowly kept returning validators from catching up](bugs/slow-readers.md)
 - [A signer that failed slowly kept `Send` beyond its timeout](bugs/slow-signer-delayed-send.md)
 - [A slow external signer delays the payments behind a nonce gap](bugs/slow-signer-delays-fillers.md)
@@ -370,16 +432,28 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The third version left an index of blocks that it had replaced](bugs/stale-index-of-the-third-version.md)
 - [`stale_nonce` for a transfer of an exported chain](bugs/stale-nonce-signature.md)
 - [A peer kept a request timeout high](bugs/stale-request-timeout.md)
+- [No critical alert fired while a stopped chain was `catching_up`](bugs/stall-alert-while-catching-up.md)
 - [In a stall, a proved balance with a deadline of 10 s failed](bugs/stall-exhausted-the-balance-deadline.md)
+- [Standbys continued a chain beyond its export](bugs/standby-continued-an-exported-chain.md)
+- [A standby that connected first kept its validator from signing](bugs/standby-displaced-a-first-home.md)
+- [A standby responded for its holder in a rebuild](bugs/standby-passed-the-rebuild-guard.md)
+- [A standby that reached only standbys did not take over](bugs/standby-reached-only-standbys.md)
+- [Standbys kept the holders of two sites apart](bugs/standbys-kept-holders-apart.md)
+- [Standbys lowered the read barrier](bugs/standbys-lowered-the-read-barrier.md)
 - [A star stayed slow after a stalled connection](bugs/star-stayed-slow-after-a-stall.md)
 - [Accepted settings gave false states](bugs/states-with-unusual-settings.md)
 - [The status did not name a block that all validators had pruned](bugs/status-omitted-a-pruned-block.md)
+- [The status page showed an outdated account without a notice](bugs/status-page-of-a-stale-node.md)
+- [Reruns dropped a payment file's threshold, and could never lower a journal's](bugs/stored-thresholds-in-reruns.md)
+- [A stream's threshold check accepted a summit proof, and one signer's era](bugs/stream-limit-check-took-weak-evidence.md)
+- [After a change with a low threshold, streams hung and TypeScript paid without a possible proof](bugs/streams-hung-after-a-limiting-change.md)
 - [Payments hung on a healthy network](bugs/stuck-payments.md)
 - [Commands reported success for a home that could not start](bugs/success-for-a-home-that-cannot-start.md)
 - [A superseded process did not halt after a checkpoint with its copy's signature](bugs/superseded-process-did-not-halt.md)
 - [A paused validator sent a conflicting unit after its copy took over](bugs/superseded-process-sends-units.md)
 - [Some tests had never been run without their fixes](bugs/tests-without-their-fixes.md)
 - [A wiped validator reported lower thresholds](bugs/threshold-of-a-wiped-validator.md)
+- [Nodes overstated thresholds after a change of the validator set](bugs/thresholds-after-a-change.md)
 - [After a restart, every block had the threshold of the last certificate](bugs/thresholds-fell-after-restart.md)
 - [A node's `timeout` was reported as `unreachable`](bugs/timeout-reported-as-unreachable.md)
 - [Tests that depended on the machine's speed](bugs/timing-dependent-tests.md)
@@ -389,6 +463,9 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [`blocks` and `history` exited with 0 for a part of the range](bugs/truncated-ranges.md)
 - [Two homes with one key both signed](bugs/two-homes-with-one-key.md)
 - [Two more interruptions on a narrow link](bugs/two-late-followers-on-a-narrow-link.md)
+- [The TypeScript verifier accepted the expiry of an applied transfer](bugs/typescript-expiry-of-a-nonce-transfer.md)
+- [One lying node gave the TypeScript client an outdated balance](bugs/typescript-outdated-balance.md)
+- [One response ended the Node.js process](bugs/typescript-response-exhausted-the-heap.md)
 - [One open request blocked a wallet with an external signer](bugs/unbounded-height-query.md)
 - [The client passed on fields that it could have checked](bugs/unchecked-fields.md)
 - [A paid transfer was "not found", and a stored block "pruned"](bugs/unconfirmed-negatives.md)
@@ -405,6 +482,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A home of the previous release did not start on a full disk](bugs/upgrade-on-a-full-disk.md)
 - [The upgrade trusted adopted blocks without evidence](bugs/upgrade-trusted-blocks-without-evidence.md)
 - [An upgrade with a lost ledger hid intact blocks](bugs/upgrade-with-a-lost-ledger.md)
+- [The removal of validator 0 stopped every observer with one upstream](bugs/upstreams-took-validator-weights.md)
 - [A validator that had missed a few rounds never returned to a fast chain](bugs/validator-served-as-an-observer.md)
 - [A wallet failed every payment after an outage](bugs/wallet-deadlock-at-the-skip-limit.md)
 - [An observer never left a wrong advertised address](bugs/wrong-advertised-address.md)

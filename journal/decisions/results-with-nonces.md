@@ -140,7 +140,7 @@ The target is a final block within 10 rounds and 10 s of the heal.
 | 300 | `--validators 300 --until-resumed --count 30` | 3 |
 
 No other check failed. Seed 95000013 has [private proposals and narrow uplinks](../bugs/private-proposals-delay-a-resumption.md), and 95000007 and 95000018 have [floods](../bugs/floods-and-resumption.md) on shared cores.
-Other seeds have been late at 100 validators too, for causes that are [still open](../../docs/known-issues.md).
+Other seeds have been late at 100 validators too, for causes that are [still open](../../README.md#known-issues).
 [late-resumptions.md](../bugs/late-resumptions.md) and [flow-control.md](flow-control.md) have the causes that are fixed.
 
 ## Where the time goes
