@@ -135,7 +135,7 @@ func (s *Service) readSeal(ctx context.Context, keys []transfer.Key, proofs []ap
 	err := s.expiryProver.ProveWithStoredSeal(keys, proofs)
 	if mayRebuild && errors.Is(err, expiry.ErrNeedsRebuild) {
 		var rebuilt []api.ExpiryProof
-		rebuilt, err = s.expiryProver.ProveKeys(ctx, keys[:1])
+		rebuilt, err = s.expiryProver.ProveSignedKeys(ctx, keys[:1])
 		copy(proofs, rebuilt)
 	}
 	return err

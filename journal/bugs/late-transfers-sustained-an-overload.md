@@ -11,7 +11,7 @@ A resend or a look-up of a final transfer had the same mistake on a smaller scal
 - Execution stores each seal, and the outcome tree of each block of at least 128 transfers, in chunks. A result reads one chunk.
 - `Submit` reads no block and no index. A goroutine per connection settles late transfers on the CPU budget of queries. Those that wait for a rebuild or for the index move to a second one.
 - A transfer whose sender has no account is `expired` without a search, and a key below the stored blocks is `pruned` without a read.
-- A seal that is not stored is rebuilt with its neighbors by one throttled goroutine, and then stored. `GetExpiryProofs` is anonymous, so anybody can start that, but only once per seal.
+- A seal that is not stored is rebuilt with its neighbors by one throttled goroutine, and then stored. `GetExpiryProofs` is anonymous, so anybody can start that, but only once per seal and [within its budget](anonymous-calls-rebuilt-all-seals.md).
 
 **Tests.** `TestLateTransfersReadNoBlock`, `TestRebuildOfASealDelaysNoOtherTransfer`, `TestCostOfAProofIsIndependentOfTheWindowAndTheRate`, `TestSealIsRebuiltOnlyOnce`, `TestPrunedKeyReadsNoBlock`, and those of package `chunkstore`.
 `TestTransferOfAMissingBlockIsNeverCalledExpired` expected `pruned` for a transfer that no block had ordered. The stored seal now proves its expiry, so the test requires that, and repeats its earlier assertions without the seal.

@@ -95,7 +95,7 @@ func TestRebuildOutlivesItsRequest(t *testing.T) {
 	cancel()
 	// A canceled request gets the free slot with a probability of one half.
 	for range 100 {
-		prover.waitForRebuild(ctx, key)
+		prover.waitForRebuild(ctx, requesterAnonymous, key)
 	}
 	prover.rebuildSlot <- struct{}{}
 	<-prover.rebuildSlot

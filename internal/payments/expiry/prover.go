@@ -35,7 +35,8 @@ type Prover struct {
 	seals   *chunkstore.Store
 
 	// rebuildSlot has an element during a rebuild, and after Close.
-	rebuildSlot chan struct{}
+	rebuildSlot  chan struct{}
+	rebuildQueue rebuildQueue
 	// lifetime ends at Close.
 	lifetime  context.Context
 	cancel    context.CancelFunc
@@ -86,6 +87,15 @@ func (p *Prover) PrecedesStoredBlocks(key transfer.Key) bool {
 // ProveKeys returns one proof for each key, for which IsSealed must be true. It waits for the rebuild of a
 // seal between two steps of the task of ctx. The error is an *api.PrunedError if a necessary block is not stored.
 func (p *Prover) ProveKeys(ctx context.Context, keys []transfer.Key) ([]api.ExpiryProof, error) {
+	return p.proveKeysFor(ctx, requesterAnonymous, keys)
+}
+
+// ProveSignedKeys is ProveKeys for transfers that an account has signed. Its rebuilds preempt those of ProveKeys.
+func (p *Prover) ProveSignedKeys(ctx context.Context, keys []transfer.Key) ([]api.ExpiryProof, error) {
+	return p.proveKeysFor(ctx, requesterAccount, keys)
+}
+
+func (p *Prover) proveKeysFor(ctx context.Context, requester requesterKind, keys []transfer.Key) ([]api.ExpiryProof, error) {
 	proofs := make([]api.ExpiryProof, len(keys))
 	for first := range keys {
 		for proofs[first].Height == 0 {
@@ -94,7 +104,7 @@ func (p *Prover) ProveKeys(ctx context.Context, keys []transfer.Key) ([]api.Expi
 				err = p.ProveWithStoredSeal(keys[first:], proofs[first:])
 			}
 			if errors.Is(err, ErrNeedsRebuild) {
-				result, stepErr := quota.RunBetweenSteps(ctx, func() rebuildResult { return p.waitForRebuild(ctx, keys[first]) })
+				result, stepErr := quota.RunBetweenSteps(ctx, func() rebuildResult { return p.waitForRebuild(ctx, requester, keys[first]) })
 				if err = cmp.Or(result.err, stepErr); result.seal != nil {
 					proveWithSeal(result.seal, keys[first:], proofs[first:])
 				}

@@ -1,7 +1,6 @@
 package expiry
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sort"
@@ -9,7 +8,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/chunkstore"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
-	"github.com/bulrush-network/bulrush/internal/payments/throttle"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -21,40 +19,8 @@ const (
 	maxRebuildDistance = 2048
 )
 
-// rebuildResult is zero if an earlier rebuild has stored the seal.
-type rebuildResult struct {
-	seal *replay.BlockSeal
-	err  error
-}
-
-// waitForRebuild rebuilds the seal of key after the earlier requests. One rebuild runs at a time, on at most half of a
-// processor. It outlives ctx and stores its seals, so clients can cause the work for a seal only once.
-func (p *Prover) waitForRebuild(ctx context.Context, key transfer.Key) rebuildResult {
-	select {
-	case p.rebuildSlot <- struct{}{}:
-	case <-ctx.Done():
-		return rebuildResult{err: ctx.Err()}
-	case <-p.lifetime.Done():
-		return rebuildResult{err: &api.UnavailableError{Reason: api.ReasonHalted}}
-	}
-	done := make(chan rebuildResult, 1)
-	go func() {
-		defer func() { <-p.rebuildSlot }()
-		var result rebuildResult
-		if isStored, err := p.seals.ReadByKey(key, func(*chunkstore.Reader) error { return nil }); isStored || err != nil {
-			result.err = err
-		} else if result.seal, result.err = p.rebuildSeals(throttle.New(p.lifetime), key); p.lifetime.Err() != nil {
-			result.err = &api.UnavailableError{Reason: api.ReasonHalted}
-		}
-		done <- result
-	}()
-	select {
-	case result := <-done:
-		return result
-	case <-ctx.Done():
-		return rebuildResult{err: ctx.Err()}
-	}
-}
+// processorLimiter paces a rebuild. An error of YieldProcessor aborts it.
+type processorLimiter interface{ YieldProcessor() error }
 
 // unbuiltSeal collects the keys of the seal of commit.
 type unbuiltSeal struct {
@@ -68,7 +34,7 @@ func findUnbuiltSeal(seals []unbuiltSeal, key transfer.Key) int {
 }
 
 // rebuildSeals returns the seal of key. It stores that one and its missing neighbors, which need almost the same blocks.
-func (p *Prover) rebuildSeals(limiter *throttle.Throttle, key transfer.Key) (requested *replay.BlockSeal, _ error) {
+func (p *Prover) rebuildSeals(limiter processorLimiter, key transfer.Key) (requested *replay.BlockSeal, _ error) {
 	seals, err := p.planRebuild(limiter, key)
 	if err == nil {
 		seals, err = p.collectKeys(limiter, seals, key)
@@ -95,7 +61,7 @@ func (p *Prover) rebuildSeals(limiter *throttle.Throttle, key transfer.Key) (req
 }
 
 // findSealHeight returns the lowest height of stored whose commit has sealed key, as the last one has.
-func (p *Prover) findSealHeight(limiter *throttle.Throttle, stored chain.HeightRange, key transfer.Key) (chain.Height, error) {
+func (p *Prover) findSealHeight(limiter processorLimiter, stored chain.HeightRange, key transfer.Key) (chain.Height, error) {
 	low, high := stored.First, stored.Last
 	for low < high {
 		middle := low + (high-low)/2
@@ -116,7 +82,7 @@ func (p *Prover) findSealHeight(limiter *throttle.Throttle, stored chain.HeightR
 }
 
 // planRebuild returns the seal of key and the adjacent ones within half a window that are not stored, and whose windows are.
-func (p *Prover) planRebuild(limiter *throttle.Throttle, key transfer.Key) (seals []unbuiltSeal, _ error) {
+func (p *Prover) planRebuild(limiter processorLimiter, key transfer.Key) (seals []unbuiltSeal, _ error) {
 	stored, firstStored, err := p.findWindowRange(key)
 	if err != nil {
 		return nil, err
@@ -155,7 +121,7 @@ func (p *Prover) planRebuild(limiter *throttle.Throttle, key transfer.Key) (seal
 
 // collectKeys reads the blocks of the windows of seals, from the last one down. While the keys
 // exceed p.maxRebuiltKeys, it discards the seal that is farthest from that of key. It returns the others.
-func (p *Prover) collectKeys(limiter *throttle.Throttle, seals []unbuiltSeal, key transfer.Key) ([]unbuiltSeal, error) {
+func (p *Prover) collectKeys(limiter processorLimiter, seals []unbuiltSeal, key transfer.Key) ([]unbuiltSeal, error) {
 	var blockKeys []transfer.Key
 	keyCount := 0
 	for height := seals[len(seals)-1].commit.Height - 1; height > 0; height-- {

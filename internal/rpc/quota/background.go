@@ -10,3 +10,11 @@ func (t *Task) NewBackgroundTask(ctx context.Context, class Class) *Task {
 	}
 	return &Task{scheduler: t.scheduler, ctx: ctx, class: class, clientIndex: t.clientIndex}
 }
+
+// GetClientIndex returns the index of the usage bucket of the task's client, or 0 for a nil Task. The number of buckets is constant.
+func (t *Task) GetClientIndex() int {
+	if t == nil {
+		return 0
+	}
+	return t.clientIndex
+}
