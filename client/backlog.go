@@ -8,12 +8,15 @@ import (
 // Transfers for which no node has space wait in one backlog, and leave it oldest first, whatever their sender.
 // Each result makes space for the next, so an overloaded node gets few transfers that it must refuse.
 // One that was never sent and would expire or time out in a node's pool is refused. It would use capacity and bring no payment or no result.
+// Transfers that had expired at their start need no space in a pool, and can wait for the rebuild of a seal. They have a separate backlog and separate windows.
 
 const (
 	// The limits of nodeWindow.size. maxWindow is below the number of open transfers that a node allows a stream.
 	minWindow, maxWindow = 32, 28000
 	// A node may have initialWindow attempts whatever its size, except after a timeout and in an overload, in which it may be full or silent.
 	initialWindow = 4096
+	// maxNodeAttemptCount limits both windows of a node together, and is also below that number.
+	maxNodeAttemptCount = maxWindow + initialWindow
 	// maxWindowGrowth is the factor by which a window grows per latency.
 	maxWindowGrowth = 3
 	// One retry delay after a refusal, a node gets one in probeDivisor more transfers than
@@ -32,6 +35,32 @@ type nodeWindow struct {
 	heldCount  int
 	retryDelay time.Duration
 }
+
+// backlogQueue holds the submissions that wait for a node with space. None had any at blockedAt.
+type backlogQueue struct {
+	submissionQueue
+	blockedAt time.Time
+}
+
+func (q *backlogQueue) isBlocked(now time.Time) bool { return now.Sub(q.blockedAt) < blockedDuration }
+
+func (s *submitter) getBacklog(member *submission) *backlogQueue {
+	if member.wasExpired {
+		return &s.expiredBacklog
+	}
+	return &s.backlog
+}
+
+func (s *submitter) countBacklogItems() int { return s.backlog.Len() + s.expiredBacklog.Len() }
+
+func (n *node) getWindow(member *submission) *nodeWindow {
+	if member.wasExpired {
+		return &n.expiredWindow
+	}
+	return &n.nodeWindow
+}
+
+func (n *node) countAttempts() int { return n.attemptCount + n.expiredWindow.attemptCount }
 
 // recordResult scales the window that an attempt was sent in to a latency of two thirds of its timeout. It never shrinks the window.
 func (w *nodeWindow) recordResult(finished *attempt, now time.Time) {
@@ -56,36 +85,51 @@ func (w *nodeWindow) hasSpace(next *submission, now time.Time, isOverloaded bool
 	return float64(w.attemptCount+1-w.heldCount) <= float64(1+w.heldCount/probeDivisor)*growth
 }
 
-func (s *submitter) isOverloaded(now time.Time) bool { return now.Sub(s.blockedAt) < blockedDuration }
+func (s *submitter) isOverloaded(now time.Time) bool { return s.backlog.isBlocked(now) }
 
 // recordOverload counts a refusal for lack of capacity. A node that holds transfers keeps its rank, because its share of the blocks follows its use.
-func (s *submitter) recordOverload(target *node, retryAfter time.Duration) {
-	target.refusedAt, target.heldCount = time.Now(), target.attemptCount
-	target.retryDelay = max(s.retryDelay, min(retryAfter, maxRetryAfter), s.hedging.median/2)
-	if target.attemptCount == 0 {
+func (s *submitter) recordOverload(refused *attempt, retryAfter time.Duration) {
+	target, window := refused.target, refused.getWindow()
+	window.refusedAt, window.heldCount = time.Now(), window.attemptCount
+	window.retryDelay = max(s.retryDelay, min(retryAfter, maxRetryAfter), s.hedging.median/2)
+	if target.countAttempts() == 0 {
 		target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)
 	}
 }
 
 func (s *submitter) moveToBacklog(waiting *submission) {
 	waiting.entry, waiting.suspect = nil, nil
-	s.backlog.moveSubmission(waiting, waiting.sequence)
+	s.getBacklog(waiting).moveSubmission(waiting, waiting.sequence)
 }
 
 func (s *submitter) isExpiring(checked *submission) bool {
 	return checked.transfer.GetExpiryTime().Before(s.blockTime.Add(2 * s.hedging.delay))
 }
 
-// sendBacklog sends the oldest waiting submissions while a node has space.
+// isExpired only selects a backlog, so it can use the local clock until the client has read a block time.
+func (s *submitter) isExpired(checked *submission, now time.Time) bool {
+	if reading, _ := s.client.chainClock.getReading(); !reading.readAt.IsZero() {
+		now = reading.estimatePresent()
+	}
+	expiryTime := checked.transfer.GetExpiryTime()
+	return !expiryTime.After(now) || !expiryTime.After(s.blockTime)
+}
+
 func (s *submitter) sendBacklog(now time.Time) {
-	for next := s.backlog.findFirst(math.MaxInt64); next != nil; next = s.backlog.findFirst(math.MaxInt64) {
-		if next.sendCount == 0 && s.isOverloaded(now) && ((!next.wasExpiring && s.isExpiring(next)) || next.deadline.Sub(now) < min(s.hedging.delay, next.timeout/4*3)) {
+	s.sendQueue(&s.backlog, now)
+	s.sendQueue(&s.expiredBacklog, now)
+}
+
+// sendQueue sends the oldest submissions of queue while a node has space.
+func (s *submitter) sendQueue(queue *backlogQueue, now time.Time) {
+	for next := queue.findFirst(math.MaxInt64); next != nil; next = queue.findFirst(math.MaxInt64) {
+		if next.sendCount == 0 && queue.isBlocked(now) && ((!next.wasExpiring && s.isExpiring(next)) || next.deadline.Sub(now) < min(s.hedging.delay, next.timeout/4*3)) {
 			s.finishSubmission(next, buildResult(StatusRefused, ReasonOverloaded, nil))
 			continue
 		}
 		target, isFirstSend := s.findSpace(next, now), next.sendCount == 0
 		if target == nil {
-			s.blockedAt = now
+			queue.blockedAt = now
 			return
 		}
 		if s.sendToEntry(next, target, now); !isFirstSend {
@@ -100,7 +144,9 @@ func (s *submitter) sendBacklog(now time.Time) {
 
 // findSpace returns the target of next if that has space. Otherwise it moves the route to a preferred node with space, or returns nil.
 func (s *submitter) findSpace(next *submission, now time.Time) *node {
-	hasSpace := func(candidate *node) bool { return candidate.hasSpace(next, now, s.isOverloaded(now)) }
+	hasSpace := func(candidate *node) bool {
+		return candidate.countAttempts() < maxNodeAttemptCount && candidate.getWindow(next).hasSpace(next, now, s.getBacklog(next).isBlocked(now))
+	}
 	if target := s.selectTarget(next, now); hasSpace(target) {
 		return target
 	}

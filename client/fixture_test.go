@@ -150,9 +150,9 @@ func expectReleased(t *testing.T, client *Client) {
 	defer s.mutex.Unlock()
 	attemptCount := 0
 	for _, stream := range s.streams {
-		attemptCount += stream.target.attemptCount + len(stream.written)
+		attemptCount += stream.target.countAttempts() + len(stream.written)
 	}
-	if attemptCount != 0 || len(s.routes)+len(s.backlog) != 0 || len(s.claimGroups) != 0 || s.stats.InFlightCount != 0 {
+	if attemptCount != 0 || len(s.routes)+s.countBacklogItems() != 0 || len(s.claimGroups) != 0 || s.stats.InFlightCount != 0 {
 		t.Fatalf("%d attempts, %d routes, %d claim groups and %d submissions remain", attemptCount, len(s.routes), len(s.claimGroups), s.stats.InFlightCount)
 	}
 }

@@ -110,7 +110,7 @@ func (s *submitter) recordLatency(successful *attempt, now time.Time) {
 	s.knownHeight = max(s.knownHeight, successful.claim.Height)
 	// The oldest copy may have caused the result, whichever node reported it.
 	if finished.threshold <= DefaultThreshold && !finished.mayBeAccepted {
-		s.hedging.recordLatency(finished.attempts[0].startedAt, now, s.stats.InFlightCount-len(s.backlog), finished.hedgeCount > 0)
+		s.hedging.recordLatency(finished.attempts[0].startedAt, now, s.stats.InFlightCount-s.countBacklogItems(), finished.hedgeCount > 0)
 	}
 	// A node that drops a transfer also reports it final once another node has forwarded it.
 	if isLatestCopy {

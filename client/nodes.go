@@ -43,6 +43,8 @@ type node struct {
 	getService func() service
 	entryRecord
 	nodeWindow
+	// expiredWindow replaces nodeWindow for the submissions with wasExpired.
+	expiredWindow nodeWindow
 	// expiryCalls holds one element per open GetExpiryProofs call of the submitter.
 	expiryCalls chan struct{}
 	// isSubscribed is set during a StreamCollectedProofs call, and the pause after it.

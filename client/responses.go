@@ -95,7 +95,7 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 	s.closeAttempt(ended)
 	lacksCapacity := failed.reason == ReasonOverloaded
 	if lacksCapacity {
-		s.recordOverload(target, failed.retryAfter)
+		s.recordOverload(ended, failed.retryAfter)
 	}
 	if target.isAvoided(time.Now()) {
 		target.recordFailure()
@@ -115,7 +115,7 @@ func (s *submitter) handleFailure(ended *attempt, failed failure) {
 		s.finishSubmission(current, buildResult(StatusUnknown, ReasonPruned, nil))
 	case isLimitReached && (!current.mayBeAccepted || (failed.status == StatusUnknown && failed.reason == ReasonInvalidProof)):
 		s.finishSubmission(current, buildResult(failed.status, failed.reason, target))
-	case lacksCapacity && target == current.entry && target.attemptCount > 0 && current.maxRefusals == 0:
+	case lacksCapacity && target == current.entry && ended.getWindow().attemptCount > 0 && current.maxRefusals == 0:
 		s.moveToBacklog(current) // The results of the transfers that the node holds will make space.
 	case lacksCapacity && len(current.attempts) > 0:
 		// Another node holds the transfer. If that one stays silent, a hedge follows.
@@ -139,6 +139,6 @@ func (s *submitter) finishAttempt(deciding *attempt, result Result) {
 		s.blockTime = result.Time
 	}
 	s.recordSuccess(deciding.submission, time.Now())
-	deciding.target.recordResult(deciding, time.Now())
+	deciding.getWindow().recordResult(deciding, time.Now())
 	s.finishSubmission(deciding.submission, result)
 }

@@ -63,7 +63,7 @@ func (s *submitter) enqueueAttempt(queued *attempt) {
 		s.streams[queued.target] = stream
 		go s.runStream(stream)
 	}
-	if len(stream.queue) > 2*queued.target.attemptCount+maxBatchCount {
+	if len(stream.queue) > 2*queued.target.countAttempts()+maxBatchCount {
 		stream.queue = slices.DeleteFunc(stream.queue, func(other *attempt) bool { return other.isClosed })
 	}
 	queued.stream, stream.queue = stream, append(stream.queue, queued)
@@ -207,10 +207,10 @@ func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, call
 func (s *submitter) retireStream(stream *submitStream) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if stream.target.attemptCount == 0 {
+	if stream.target.countAttempts() == 0 {
 		delete(s.streams, stream.target)
 	}
-	return stream.target.attemptCount == 0
+	return stream.target.countAttempts() == 0
 }
 
 // takeBatch moves queued attempts of one threshold into a message, which is nil if there are none, and returns the time until the next.

@@ -39,6 +39,8 @@ type submission struct {
 	mayBeAccepted bool
 	// wasExpiring is set if the transfer was near or past its expiry at the start. The caller then needs a proof.
 	wasExpiring bool
+	// wasExpired is set if it was past its expiry. It selects the backlog and the windows.
+	wasExpired bool
 	// leftNodes have failed or were late, and prunedNodes have responded with ReasonPruned.
 	leftNodes, prunedNodes []*node
 	// suspect is the node that the last hedge left. It is at fault if the hedge brings a final result promptly.
@@ -50,7 +52,7 @@ type attempt struct {
 	submission *submission
 	target     *node
 	startedAt  time.Time
-	// knownHeight is the submitter's at startedAt, and windowPosition the attemptCount of target.
+	// knownHeight is the submitter's at startedAt, and windowPosition the attemptCount of the window.
 	knownHeight    Height
 	windowPosition int
 	// stream holds the attempt until it has a response, under tag once it is written.
@@ -65,6 +67,8 @@ type attempt struct {
 	provisionalCount int
 }
 
+func (a *attempt) getWindow() *nodeWindow { return a.target.getWindow(a.submission) }
+
 // submitter is the state machine of all submissions of a Client. Its timers and
 // stream goroutines enter it through mutex and leave it through unlock.
 type submitter struct {
@@ -76,11 +80,10 @@ type submitter struct {
 	mutex, callerMutex sync.Mutex
 	routes             map[Address]*route
 	lastSequence       int64
-	// backlog holds the submissions that wait for a node with space. None had any at blockedAt.
-	backlog         submissionQueue
-	blockedAt       time.Time
-	hedges, retries pacedQueue
-	hasQueueTimer   bool
+	// expiredBacklog is that of the submissions with wasExpired.
+	backlog, expiredBacklog backlogQueue
+	hedges, retries         pacedQueue
+	hasQueueTimer           bool
 	// archive is the last node that had a result which another node had pruned, or nil.
 	archive *node
 	// progressAt is the time of the last terminal result, and stallHedgeAt that of the last hedge without a suspected node.
@@ -152,7 +155,8 @@ func (s *submitter) startSubmission(started *submission, now time.Time) {
 	s.stats.InFlightCount++
 	s.lastSequence++
 	s.hedges.tokens += hedgeRatio
-	started.sequence, started.wasExpiring = s.lastSequence, s.isExpiring(started)
+	started.sequence, started.wasExpired = s.lastSequence, s.isExpired(started, now)
+	started.wasExpiring = started.wasExpired || s.isExpiring(started)
 	started.timeoutTimer = time.AfterFunc(getTimerDelay(started.deadline), func() { s.abandonSubmissions(ReasonTimeout, started) })
 	s.joinRoute(started, now)
 	s.moveToBacklog(started)
@@ -172,10 +176,10 @@ func (s *submitter) sendCopy(sent *submission, target *node, now time.Time) {
 		sent.mayBeAccepted = true
 		s.closeAttempt(sent.attempts[0])
 	}
-	started := &attempt{submission: sent, target: target, startedAt: now, knownHeight: s.knownHeight, windowPosition: target.attemptCount + 1}
+	started := &attempt{submission: sent, target: target, startedAt: now, knownHeight: s.knownHeight, windowPosition: target.getWindow(sent).attemptCount + 1}
 	sent.attempts = append(sent.attempts, started)
 	sent.sendCount++
-	target.attemptCount++
+	started.getWindow().attemptCount++
 	s.enqueueAttempt(started)
 }
 
@@ -187,7 +191,7 @@ func (s *submitter) sendToEntry(sent *submission, entry *node, now time.Time) {
 
 func (s *submitter) closeAttempt(closed *attempt) {
 	closed.isClosed = true
-	closed.target.attemptCount--
+	closed.getWindow().attemptCount--
 	closed.detachFromStream()
 	s.leaveClaimGroup(closed)
 	closed.submission.attempts = slices.DeleteFunc(closed.submission.attempts, func(open *attempt) bool { return open == closed })
@@ -222,7 +226,7 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 	defer s.unlockAndDeliverResults()
 	for _, open := range submissions {
 		if len(open.attempts) > 0 && reason == ReasonTimeout && open.threshold <= DefaultThreshold {
-			open.attempts[0].target.recordTimeout(open.attempts[0])
+			open.attempts[0].getWindow().recordTimeout(open.attempts[0])
 		}
 		switch {
 		case open.route == nil:
@@ -242,7 +246,7 @@ func (s *submitter) closeSubmitter() {
 	s.mutex.Lock()
 	s.isClosed = true
 	var submissions []*submission
-	for _, item := range slices.Concat(s.backlog, s.hedges.submissionQueue, s.retries.submissionQueue) {
+	for _, item := range slices.Concat(s.backlog.submissionQueue, s.expiredBacklog.submissionQueue, s.hedges.submissionQueue, s.retries.submissionQueue) {
 		submissions = append(submissions, item.queued)
 	}
 	s.mutex.Unlock()
