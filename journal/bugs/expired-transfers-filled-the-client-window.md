@@ -11,5 +11,5 @@ The present is estimated from the last certified block time, or is the local clo
 
 **Tests.** `TestExpiredTransfersDelayNoNewPayment`, `TestNewClientSendsExpiredTransfersBeyondItsWindow`.
 
-**What remains.** Until a client has read a block time, a wrong local clock selects the wrong backlog. A slow one brings the earlier behavior back, and with a fast one a transfer that expires in the backlog is sent and proved expired instead of refused.
+**What remains.** Until a client has read a block time, a wrong local clock selects the wrong backlog. A slow one brings the earlier behavior back (`TestKnownIssueSlowClockRefusesExpiredTransfers`), and with a fast one a transfer that expires in the backlog is sent and proved expired instead of refused.
 Both backlogs share the budgets of hedges and retries.
