@@ -38,6 +38,8 @@ const (
 	ReasonUnreachable       = types.ReasonUnreachable
 	ReasonInvalidProof      = types.ReasonInvalidProof
 	ReasonCanceled          = types.ReasonCanceled
+
+	ReasonThresholdUnreachable = types.ReasonThresholdUnreachable
 )
 
 // Result is the end of a submission or the response to a look-up.

@@ -45,6 +45,8 @@ const (
 	ReasonUpgrading Reason = "upgrading"
 	// ReasonUncoveredLimit reports too many pending transfers that the sender's balance does not cover.
 	ReasonUncoveredLimit Reason = "uncovered_limit"
+	// ReasonThresholdUnreachable reports that a change of the validator set since the node's anchor keeps the block below the requested threshold.
+	ReasonThresholdUnreachable Reason = "threshold_unreachable"
 	// ReasonOverloaded reports a full pool or an exceeded limit.
 	ReasonOverloaded Reason = "overloaded"
 	// ReasonNoQuorum reports that the node reaches too little weight to finalize.
@@ -68,5 +70,5 @@ const (
 
 // IsRetryable reports whether resending a transfer that ended with this reason can bring a final result.
 func (r Reason) IsRetryable() bool {
-	return r != ReasonInvalidSignature && r != ReasonInvalidTransfer && r != ReasonInvalidRecipient && r != ReasonFeeTooLow
+	return r != ReasonInvalidSignature && r != ReasonInvalidTransfer && r != ReasonInvalidRecipient && r != ReasonFeeTooLow && r != ReasonThresholdUnreachable
 }

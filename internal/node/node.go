@@ -250,7 +250,9 @@ func (n *node) closeListenerAtExit(listener net.Listener) {
 func (n *node) openReplica(ctx context.Context) error {
 	network, settings, verifier := n.home.Network, &n.home.Config, newEpochVerifier(n.home.Network)
 	threshold := chain.Percent(settings.Consensus.ThresholdPercent)
-	n.home.Epochs.SetAnchor(settings.Consensus.GetAnchor())
+	if err := n.home.Epochs.SetAnchor(settings.Consensus.GetAnchor()); err != nil {
+		return err
+	}
 	peerTransport := n.hooks.WrapTransport.wrapComponent(n.mesh)
 	if err := n.home.SyncFiles(); err != nil {
 		return err
@@ -279,6 +281,9 @@ func (n *node) openReplica(ctx context.Context) error {
 		return err
 	}
 	if err := n.home.UpdateArchiveMarker(); err != nil {
+		return err
+	}
+	if err := n.home.Epochs.RecoverHeights(verifier, n.store.ListStoredCertificates); err != nil {
 		return err
 	}
 	if err := n.payments.Start(n.store); err != nil {

@@ -26,7 +26,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 	var results []api.Result
 	decisions := s.pool.Admit(mempool.Submission{
 		Transfers: request.Transfers, HasHexRecipient: request.HasHexRecipient, ConnectionID: request.ConnectionID,
-		RefusalReason: cmp.Or(unavailableReason, current.refusalReason),
+		RefusalReason: cmp.Or(unavailableReason, current.refusalReason, current.getLimitReason(owner)),
 		OnWait:        quota.GetTask(ctx).ExcludeWait,
 		OnQueued: func(index int, id chain.Hash) {
 			if unavailableReason != "" {

@@ -131,6 +131,10 @@ func (s *Service) FindSummitChain(height chain.Height, threshold chain.Percent) 
 			}
 			commits = append(commits, block.header.Commit)
 		}
+		// A transition may limit a proof of a later epoch, so the nearest certificate takes precedence.
+		if threshold > chain.NetworkThreshold && commits[0].Epoch != proved.Epoch {
+			return nil
+		}
 		// A proof below the node's own threshold may be for a block that lost.
 		if last := len(commits) - 1; commits[last] == *proved {
 			commitChain := held.getTrimmed(s.config.Network, threshold)

@@ -30,18 +30,36 @@ func (s *Service) applyLimits(next *report) (hasChanged bool) {
 }
 
 // checkReachable returns an error that wraps membership.ErrThresholdUnreachable if a transition keeps the blocks above
-// r.heights from threshold. It returns nil during the first era after that transition, whose certificates can raise it.
+// r.heights from threshold. It returns nil during the first era after that transition, whose certificates can raise it,
+// and during the node's first requests for a heavier one.
 func (r *report) checkReachable(threshold chain.Percent, verifiesProofs bool) error {
-	if verifiesProofs || r.limits == nil {
-		return nil
-	}
-	entry, latest := r.limits.Transitions[threshold], r.certificates[0]
-	if entry == nil || latest == nil || latest.Headers[0].Body.Era <= entry.Network.FirstEra {
+	entry := r.findLimitingTransition(threshold, verifiesProofs)
+	if entry == nil {
 		return nil
 	}
 	return fmt.Errorf("%w: the change to epoch %d is certified at only %d%%, so no block above height %d reaches %d%% from epoch %d; "+
 		"use a lower threshold, or a later consensus.anchor in the node's configuration",
 		membership.ErrThresholdUnreachable, entry.Network.Epoch, entry.Threshold, r.heights[threshold], threshold, r.limits.AnchorEpoch)
+}
+
+// findLimitingTransition returns the transition about which checkReachable fails, or nil.
+func (r *report) findLimitingTransition(threshold chain.Percent, verifiesProofs bool) *membership.Entry {
+	if verifiesProofs || r.limits == nil {
+		return nil
+	}
+	entry, latest := r.limits.Transitions[threshold], r.certificates[0]
+	if entry == nil || entry.Network.Epoch == r.limits.PendingEpoch || latest == nil || latest.Headers[0].Body.Era <= entry.Network.FirstEra {
+		return nil
+	}
+	return entry
+}
+
+// getLimitReason returns api.ReasonThresholdUnreachable if no further block can reach the threshold of owner, and otherwise "".
+func (r *report) getLimitReason(owner *submission) api.Reason {
+	if r.findLimitingTransition(owner.threshold, owner.verifiesProofs) == nil || r.getUnavailableReason() != "" {
+		return ""
+	}
+	return api.ReasonThresholdUnreachable
 }
 
 // CheckOwnThreshold returns an error if a transition has ended finality at the node's threshold.

@@ -448,6 +448,8 @@ func (w *waiterSet) deliverPendingResults(pendingResults []pendingResult) []pend
 			if result.Status == api.StatusFinal {
 				result.Threshold = current.getHeights(pending.waiter.submission.verifiesProofs).GetThreshold(pending.height)
 			}
+		case current.getLimitReason(pending.waiter.submission) != "":
+			result = &api.Result{Status: api.StatusUnknown, Reason: api.ReasonThresholdUnreachable}
 		case excessCounts[pending.waiter.submission.clientHash] > 0:
 			excessCounts[pending.waiter.submission.clientHash]--
 			result = &api.Result{Status: api.StatusUnknown, Reason: api.ReasonOverloaded, RetryAfter: retryDelay}

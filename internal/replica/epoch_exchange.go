@@ -164,6 +164,9 @@ func (r *Replica) handleEpochNotice(peer transport.PeerID, epoch chain.Epoch, pu
 		}
 	} else {
 		previous, exchange.observers[peer] = exchange.observers[peer], epoch
+		if epoch == ownEpoch {
+			r.requestObserverTransition(peer)
+		}
 	}
 	if epoch > ownEpoch && epoch != previous {
 		requestAt := r.now

@@ -31,44 +31,106 @@ type heavierTransitionState struct {
 	requestAt, interval time.Duration
 	// epoch is the node's at the last request.
 	epoch chain.Epoch
+	// omitsLatest is the last result of omitsLatestTransition.
+	omitsLatest bool
+	// observerTurn counts the periodic requests to observers.
+	observerTurn int
 	// turn counts the validators that were considered for a request.
 	turn uint64
-	// awaitedPeers holds the peers that may send one response.
+	// awaitedPeers has the peers that got a request in this epoch. The value is true while one may send a response.
 	awaitedPeers map[transport.PeerID]bool
 }
 
-// fetchHeavierTransitions sends a request to the next connected validator after each interval.
+// fetchHeavierTransitions sends a request to the next connected validator and the next observer after each interval.
 func (r *Replica) fetchHeavierTransitions() {
 	state := &r.exchange.heavierTransitions
 	if epoch := r.config.Network.Epoch; epoch != state.epoch {
 		state.epoch, state.interval, state.requestAt = epoch, minTransitionInterval, r.now+minTransitionInterval
+		clear(state.awaitedPeers)
+		for _, observer := range r.listObserversFrom(epoch) {
+			r.requestObserverTransition(observer)
+		}
+		// A process that starts after the first era has made its first requests before.
+		if max(r.era, r.getStoreEra()) <= r.config.Network.FirstEra {
+			r.config.Epochs.SetPendingEpoch(epoch)
+		}
 	}
-	if state.epoch == 0 || !r.hasReached(state.requestAt) {
+	if state.epoch == 0 {
+		return
+	}
+	omittedLatest := state.omitsLatest
+	if state.omitsLatest = r.omitsLatestTransition(); omittedLatest && !state.omitsLatest {
+		state.interval, state.requestAt = minTransitionInterval/2, r.now
+	}
+	if !r.hasReached(state.requestAt) {
 		return
 	}
 	state.interval = min(2*state.interval, maxTransitionInterval)
+	if state.interval == maxTransitionInterval && !state.omitsLatest {
+		r.config.Epochs.SetPendingEpoch(0)
+	}
 	state.requestAt = r.now + state.interval
 	r.deadline = min(r.deadline, state.requestAt)
 	request := r.buildTransitionRequest()
-	for attempt := 0; request != nil && attempt < r.validators.Len(); attempt++ {
+	if request == nil {
+		return
+	}
+	if observers := r.listObserversFrom(1); len(observers) != 0 {
+		state.observerTurn++
+		r.sendTransitionRequest(observers[state.observerTurn%len(observers)], request)
+	}
+	for range r.validators.Len() {
 		state.turn++
 		// The seed spreads the requests of all nodes over the validators.
 		if peer := chain.ValidatorIndex((r.config.Seed/2 + state.turn) % uint64(r.validators.Len())); r.isReachable(peer) && (!r.isValidator || peer != r.self) {
-			if state.awaitedPeers == nil {
-				state.awaitedPeers = map[transport.PeerID]bool{}
-			}
-			state.awaitedPeers[transport.PeerID(peer)] = true
-			r.sendEncoded(peer, request)
+			r.floodGuard.RecordRequest(r.now, transport.PeerID(peer))
+			r.sendTransitionRequest(transport.PeerID(peer), request)
 			return
 		}
 	}
 }
 
+func (r *Replica) sendTransitionRequest(peer transport.PeerID, request []byte) {
+	state := &r.exchange.heavierTransitions
+	if state.awaitedPeers == nil {
+		state.awaitedPeers = map[transport.PeerID]bool{}
+	}
+	state.awaitedPeers[peer] = true
+	r.config.Transport.Send(peer, transport.LaneLive, request)
+}
+
+// requestObserverTransition requests the latest transition, of any threshold, once from an observer that has stated its epoch.
+// A removed validator returns as one, and may be the only holder of its own signature of the last block.
+func (r *Replica) requestObserverTransition(observer transport.PeerID) {
+	epoch := r.config.Network.Epoch
+	if _, wasRequested := r.exchange.heavierTransitions.awaitedPeers[observer]; !wasRequested && epoch != 0 && r.hasRetiredKey() &&
+		r.config.Epochs.GetHistory().ListEntries()[epoch].Threshold < chain.MaxThreshold {
+		r.sendTransitionRequest(observer, append(binary.BigEndian.AppendUint32([]byte{kindTransitionRequest}, uint32(epoch)), 0))
+	}
+}
+
+// omitsLatestTransition reports whether the running core can still form a certificate that has every signer of the previous set.
+// The signature of a retired key is only in the certificates of the last block, which differ between nodes.
+func (r *Replica) omitsLatestTransition() bool {
+	return r.isRunning && r.era == r.config.Network.FirstEra && !r.hasRetiredKey()
+}
+
+// hasRetiredKey reports whether the current epoch, which is not 0, lacks a key of the previous one.
+func (r *Replica) hasRetiredKey() bool {
+	network := r.config.Network
+	previous := r.config.Epochs.GetHistory().ListEntries()[network.Epoch-1].Network
+	for index, weight := range previous.Validators.Weights {
+		if weight != 0 && !network.KeepsKey(previous, chain.ValidatorIndex(index)) {
+			return true
+		}
+	}
+	return false
+}
+
 // buildTransitionRequest returns nil if no transition can be raised by a peer.
 func (r *Replica) buildTransitionRequest() []byte {
 	entries := r.config.Epochs.GetHistory().ListEntries()[1:]
-	// The core forms the certificates of its own era.
-	if r.isRunning && r.era == r.config.Network.FirstEra {
+	if r.omitsLatestTransition() {
 		entries = entries[:len(entries)-1]
 	}
 	firstIndex := slices.IndexFunc(entries, func(entry *membership.Entry) bool { return entry.Threshold < chain.MaxThreshold })
@@ -107,7 +169,7 @@ func (r *Replica) handleTransitionMessage(peer transport.PeerID, encoded []byte)
 		if !state.awaitedPeers[peer] {
 			return
 		}
-		delete(state.awaitedPeers, peer)
+		state.awaitedPeers[peer] = false
 	}
 	epoch, thresholds, transition, err := decodeTransitionMessage(slices.Clone(encoded))
 	isRaised := false

@@ -11,7 +11,7 @@ The epoch store keeps those heights in one small file per epoch, so a restart re
 
 - After a change below a threshold, a node with that `consensus.threshold_percent` serves no balances until its operator sets an anchor or lowers the threshold. Nothing changes up to 33%.
 - A client of 0.5.0 with a later anchor does not send the new header, so it needs that setting on its nodes for such a threshold.
-- A node has no record of the heavier certificates of epochs that ended before its upgrade or its first start. It reports their blocks at the thresholds of the transitions, which are true but can be lower.
+- For epochs that ended before its upgrade or its first start, a node has [only its stored certificates](upgrade-retracted-thresholds.md).
 - One more synced file of about 200 bytes at a change whose last block lacks signers of an earlier block.
 
 **Tests.** `TestTransitionLimitsTheThresholdsThatANodeReports`, `TestThresholdAboveATransitionEndsAtItsLastCertificate` and `TestOnlyAnAnchorWithTheStoredHashRemovesALimit`.

@@ -26,4 +26,4 @@ The header does not lift the limit of the node's own threshold, because no proof
 The replica and its log keep the heights of each signing set. They decide which certificates a node logs and fetches, and a later anchor needs them. The payments service derives the reported heights.
 
 A limited threshold needs its last certified height before the transition, which later certificates remove from the log. Keeping those certificates would add up to 33 of them, of up to 33 KB each, to every new log, and would depend on the anchor.
-The block store prunes them. So the epoch store keeps the heights alone, for each ended epoch. A damaged or missing file only lowers thresholds.
+The block store prunes them. So the epoch store keeps the heights alone, for each ended epoch. A start [derives a damaged or missing file](../bugs/upgrade-retracted-thresholds.md) from the block store, which also [keeps the certificates](../bugs/light-change-removed-proofs.md) as long as their blocks.

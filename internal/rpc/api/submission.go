@@ -49,6 +49,8 @@ const (
 	ReasonTimeout           = types.ReasonTimeout
 	ReasonPending           = types.ReasonPending
 	ReasonPruned            = types.ReasonPruned
+
+	ReasonThresholdUnreachable = types.ReasonThresholdUnreachable
 )
 
 // BuildConnectionID combines the hash of a client's address, in the upper half, with a connection's serial number.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -35,6 +36,12 @@ func (s *Store) getThreshold(certificate *chain.Certificate) chain.Percent {
 func (s *Store) SetCertificate(certificate *chain.Certificate) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	// A certificate of a later epoch replaces the last one of each threshold, but its transition may limit it.
+	if latest := s.heaviestCertificates[0]; latest != nil && latest.Commit.Epoch < certificate.Commit.Epoch {
+		if err := s.storeHeaviestCertificates(latest.Commit.Height); err != nil {
+			return err
+		}
+	}
 	s.addRecentCertificate(certificate)
 	s.heaviestCertificates.AddCertificate(certificate, s.getThreshold(certificate))
 	if err := s.storeRareCertificate(certificate); err != nil {
@@ -94,7 +101,7 @@ func (s *Store) storeDueCertificate() error {
 func (s *Store) StoreLatestCertificate() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if err := s.storeHeaviestCertificates(); err != nil {
+	if err := s.storeHeaviestCertificates(math.MaxUint64); err != nil {
 		return err
 	}
 	latest := s.GetLatestCertificate()
@@ -224,6 +231,10 @@ func (s *Store) SaveCheckpoint(checkpoint *chain.Checkpoint) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if err := s.storeCertificate(checkpoint.Certificate); err != nil {
+		return err
+	}
+	// The last certificate of a threshold is stored while FindCertificate still searches the active segment for it.
+	if err := s.storeHeaviestCertificates(certified.Height - min(certified.Height, rareCertificateInterval)); err != nil {
 		return err
 	}
 	if err := s.Sync(); err != nil {

@@ -40,10 +40,10 @@ func (s *Store) HasGapAfter(height, laterHeight chain.Height) bool {
 	return found && gap.First > height && gap.First < laterHeight
 }
 
-// storeHeaviestCertificates writes those of heaviestCertificates that no stored one covers. It requires writeMutex.
-func (s *Store) storeHeaviestCertificates() error {
+// storeHeaviestCertificates writes those of heaviestCertificates up to maxHeight that no stored one covers. It requires writeMutex.
+func (s *Store) storeHeaviestCertificates(maxHeight chain.Height) error {
 	for threshold, held := range slices.Backward(s.heaviestCertificates[:]) {
-		if held != nil && held.Commit.Height > s.storedHeights[threshold] {
+		if held != nil && held.Commit.Height <= maxHeight && held.Commit.Height > s.storedHeights[threshold] {
 			if err := s.storeCertificate(held); err != nil {
 				return err
 			}

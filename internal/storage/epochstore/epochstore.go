@@ -6,6 +6,7 @@
 package epochstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,6 +37,7 @@ type Store struct {
 	// certifiedHeights has, at each epoch of history, the heights that the offered certificates of that epoch prove in its set.
 	certifiedHeights []chain.FinalHeights
 	anchor           membership.Anchor
+	pendingEpoch     chain.Epoch
 	limits           atomic.Pointer[Limits]
 }
 
@@ -114,6 +116,9 @@ func (s *Store) GetRecord(epoch chain.Epoch) []byte {
 func (s *Store) AddRecord(record []byte) error {
 	endedEpoch := s.GetNetwork().Epoch
 	next, err := s.verifyRecord(record)
+	if err == nil {
+		err = s.checkAnchor()
+	}
 	// Open derives the heights from the certificate in record, unless an earlier block has a heavier one.
 	if err == nil && s.certifiedHeights[endedEpoch].GetThreshold(1) > next.checkpoint.Certificate.GetThreshold(s.GetNetwork().Validators) {
 		err = s.writeHeights(endedEpoch)
@@ -177,7 +182,7 @@ func (s *Store) OfferCertificate(certificate *chain.Certificate) error {
 	return s.storeRaisedTransition(s.history.OfferCertificate(certificate))
 }
 
-// OfferTransition verifies transition, and stores it if it is heavier than the stored one to epoch.
+// OfferTransition verifies transition, and stores it if it is heavier than the stored one to epoch, alone or with the signers of that one.
 // If the error wraps chain.ErrInvalid, the store is unchanged. Any other error is fatal.
 func (s *Store) OfferTransition(epoch chain.Epoch, transition *membership.Transition) (isRaised bool, err error) {
 	if latest := s.GetNetwork().Epoch; epoch == 0 || epoch > latest {
@@ -190,12 +195,36 @@ func (s *Store) OfferTransition(epoch chain.Epoch, transition *membership.Transi
 	if readCommit(transition) != readCommit(s.history.ListEntries()[epoch].Transition) {
 		return false, fmt.Errorf("%w: the transition to epoch %d certifies another block than the stored one", chain.ErrInvalid, epoch)
 	}
-	entry, err := s.history.AddTransition(epoch, transition)
+	entry, err := s.history.AddTransition(epoch, s.mergeSigners(epoch, transition))
+	if errors.Is(err, chain.ErrInvalid) {
+		// Only the offered transition itself shows a fault of its sender.
+		entry, err = s.history.AddTransition(epoch, transition)
+	}
 	if entry != nil {
 		// The heights may derive from the certificate of the replaced record.
 		err = s.writeHeights(epoch - 1)
 	}
 	return entry != nil, s.storeRaisedTransition(entry, err)
+}
+
+// mergeSigners adds the signers of the stored certificate of the last block to that of offered. The result is not verified.
+// It returns offered if that is malformed, or if the result would not decode.
+func (s *Store) mergeSigners(epoch chain.Epoch, offered *membership.Transition) *membership.Transition {
+	entries := s.history.ListEntries()
+	previous, reader := entries[epoch-1].Network, codec.NewReader(offered.Certificate)
+	certificate := chain.ReadCertificate(reader, previous)
+	if reader.Finish() != nil {
+		return offered
+	}
+	headers := slices.Concat(chain.ReadCertificate(codec.NewReader(entries[epoch].Transition.Certificate), previous).Headers, certificate.Headers)
+	slices.SortStableFunc(headers, func(a, b *chain.Header) int { return cmp.Compare(a.Creator, b.Creator) })
+	certificate.Headers = slices.CompactFunc(headers, func(a, b *chain.Header) bool { return a.Creator == b.Creator })
+	merged := *offered
+	merged.Certificate = certificate.Append(nil)
+	if _, err := membership.DecodeTransition(merged.Append(nil)); err != nil {
+		return offered
+	}
+	return &merged
 }
 
 // storeRaisedTransition takes the results of an addition to the history for a stored epoch.

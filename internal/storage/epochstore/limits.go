@@ -21,6 +21,8 @@ import (
 type Limits struct {
 	// AnchorEpoch is 0 unless the store has the epoch of the anchor, with its hash.
 	AnchorEpoch chain.Epoch
+	// PendingEpoch, unless it is 0, has a new transition that the node's first requests to its peers may still raise.
+	PendingEpoch chain.Epoch
 	// Transitions has, at each threshold, the first epoch after AnchorEpoch whose transition is below it, or nil.
 	Transitions [chain.MaxThreshold + 1]*membership.Entry
 	// maxHeights applies to the thresholds that have an element of Transitions.
@@ -37,17 +39,72 @@ func (l *Limits) CapHeights(heights chain.FinalHeights) chain.FinalHeights {
 	return heights
 }
 
-// SetAnchor selects the anchor of GetLimits, which is the genesis by default.
-func (s *Store) SetAnchor(anchor membership.Anchor) {
+// SetAnchor selects the anchor of GetLimits, which is the genesis by default. It fails if the stored epoch of anchor has another hash.
+// AddRecord checks an anchor of a later epoch.
+func (s *Store) SetAnchor(anchor membership.Anchor) error {
 	s.anchor = anchor
 	s.publishLimits()
+	return s.checkAnchor()
+}
+
+// checkAnchor does not wrap chain.ErrInvalid, since the peer that sends a valid record is not at fault.
+func (s *Store) checkAnchor() error {
+	entries, anchor := s.history.ListEntries(), s.anchor
+	if anchor == (membership.Anchor{}) || uint64(anchor.Epoch) >= uint64(len(entries)) {
+		return nil
+	}
+	if hash := entries[anchor.Epoch].Network.GetEpochHash(); hash != anchor.Hash {
+		return fmt.Errorf("consensus.anchor has the hash %s, but epoch %d of this node's chain has %s; either the anchor is wrong, or the node follows a fork",
+			anchor.Hash, anchor.Epoch, hash)
+	}
+	return nil
+}
+
+// RecoverHeights derives the heights of each ended epoch that has no intact heights file, such as one that ended under 0.5.0.
+// listCertificates returns the highest stored certificate of each threshold within a range of heights. An error is fatal.
+func (s *Store) RecoverHeights(verifier chain.Verifier, listCertificates func(chain.HeightRange) ([]*chain.Certificate, error)) error {
+	entries := s.history.ListEntries()
+	for index, next := range entries[1:] {
+		network := entries[index].Network
+		heights := chain.HeightRange{First: max(network.FirstHeight, 1), Last: next.Network.FirstHeight - 1}
+		if s.certifiedHeights[index][chain.MaxThreshold] == heights.Last {
+			continue
+		}
+		if content, err := storage.ReadFile(s.fileSystem, s.getHeightsPath(network.Epoch)); err == nil &&
+			string(content) == string(encodeHeights(network, new(decodeHeights(network, content)))) {
+			continue
+		}
+		certificates, err := listCertificates(heights)
+		if err != nil {
+			return err
+		}
+		for _, certificate := range certificates {
+			if s.GetNetwork().VerifyCertificate(certificate, verifier) == nil {
+				s.raiseCertifiedHeights(certificate)
+			}
+		}
+		// On a full disk the node starts, and the next start derives the heights again.
+		if err := s.writeHeights(network.Epoch); err != nil && !storage.IsDiskFull(err) {
+			return err
+		}
+	}
+	s.publishLimits()
+	return nil
+}
+
+// SetPendingEpoch sets Limits.PendingEpoch.
+func (s *Store) SetPendingEpoch(epoch chain.Epoch) {
+	if epoch != s.pendingEpoch {
+		s.pendingEpoch = epoch
+		s.publishLimits()
+	}
 }
 
 // GetLimits returns the limits of the stored transitions. Their heights never fall, unless files are lost.
 func (s *Store) GetLimits() *Limits { return s.limits.Load() }
 
 func (s *Store) publishLimits() {
-	limits, entries := new(Limits), s.history.ListEntries()
+	limits, entries := &Limits{PendingEpoch: s.pendingEpoch}, s.history.ListEntries()
 	if epoch := s.anchor.Epoch; uint64(epoch) < uint64(len(entries)) && entries[epoch].Network.EpochHash == s.anchor.Hash {
 		limits.AnchorEpoch = epoch
 	}
@@ -110,7 +167,7 @@ func (s *Store) writeHeights(epoch chain.Epoch) error {
 	return s.writeFile(s.getHeightsPath(epoch), encodeHeights(s.history.ListEntries()[epoch].Network, &s.certifiedHeights[epoch]))
 }
 
-// readHeights ignores a missing or damaged file, whose loss only lowers thresholds.
+// readHeights ignores a missing or damaged file, which RecoverHeights replaces.
 func (s *Store) readHeights(network *chain.Network) error {
 	content, err := storage.ReadFile(s.fileSystem, s.getHeightsPath(network.Epoch))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -70,14 +70,53 @@ func TestOnlyAnAnchorWithTheStoredHashRemovesALimit(t *testing.T) {
 	testutil.RequireNoError(t, store.AddRecord(buildReplacement(t, store.GetNetwork(), 3)))
 	anchored := store.GetNetwork()
 	for _, anchor := range []membership.Anchor{{Epoch: 1, Hash: chain.Hash{1}}, {Epoch: 2, Hash: anchored.EpochHash}} {
-		store.SetAnchor(anchor)
+		if err := store.SetAnchor(anchor); (err != nil) != (anchor.Epoch == 1) {
+			t.Errorf("the anchor of epoch %d gives %v, expected an error only for the stored epoch", anchor.Epoch, err)
+		}
 		checkCappedHeight(t, store, 66, 0)
 	}
-	store.SetAnchor(membership.Anchor{Epoch: 1, Hash: anchored.EpochHash})
+	testutil.RequireNoError(t, store.SetAnchor(membership.Anchor{Epoch: 1, Hash: anchored.EpochHash}))
 	checkCappedHeight(t, store, 66, uncappedHeight)
 	offerFullCertificate(t, store, anchored, anchored.FirstEra+1, anchored.FirstHeight)
 	testutil.RequireNoError(t, store.AddRecord(buildReplacement(t, anchored, 3)))
 	checkCappedHeight(t, store, 66, anchored.FirstHeight)
+}
+
+func TestEpochThatContradictsTheAnchorIsFatalAndNotStored(t *testing.T) {
+	fileSystem := memfs.New(1)
+	store := openStore(t, fileSystem)
+	testutil.RequireNoError(t, store.SetAnchor(membership.Anchor{Hash: store.GetNetwork().GetEpochHash()}))
+	testutil.RequireNoError(t, store.SetAnchor(membership.Anchor{Epoch: 1, Hash: chain.Hash{1}}))
+	if err := store.AddRecord(buildReplacement(t, store.GetNetwork(), 3)); err == nil || errors.Is(err, chain.ErrInvalid) {
+		t.Errorf("the record gives %v, expected a fatal error", err)
+	}
+	if epoch := openStore(t, fileSystem).GetNetwork().Epoch; epoch != 0 {
+		t.Errorf("the stored epoch is %d, expected 0", epoch)
+	}
+}
+
+func TestMissingHeightsAreRecoveredOnceFromValidCertificates(t *testing.T) {
+	fileSystem := memfs.New(1)
+	store := openStore(t, fileSystem)
+	genesis := store.GetNetwork()
+	testutil.RequireNoError(t, store.AddRecord(buildReplacement(t, genesis, 3)))
+	certifyHeight := func(height chain.Height) *chain.Certificate {
+		return certifyBlock(genesis, &chain.Block{Height: height, Rules: chain.RulesVersion2}, 4).Certificate
+	}
+	forged, callCount := certifyHeight(6), 0
+	forged.Commit.Height++
+	for range 2 {
+		store = openStore(t, fileSystem)
+		testutil.RequireNoError(t, store.RecoverHeights(testkit.Verifier{}, func(chain.HeightRange) ([]*chain.Certificate, error) {
+			callCount++
+			return []*chain.Certificate{forged, certifyHeight(5)}, nil
+		}))
+		checkCappedHeight(t, store, 66, 5)
+		fileSystem.Crash()
+	}
+	if callCount != 1 {
+		t.Errorf("two starts list the certificates %d times, expected 1", callCount)
+	}
 }
 
 func TestOnlyAHeavierTransitionOfTheStoredBlockReplacesOne(t *testing.T) {
@@ -110,6 +149,25 @@ func TestOnlyAHeavierTransitionOfTheStoredBlockReplacesOne(t *testing.T) {
 		}
 	}
 	checkCappedHeight(t, store, 66, uncappedHeight)
+	fileSystem.Crash()
+	checkCappedHeight(t, openStore(t, fileSystem), 66, uncappedHeight)
+}
+
+func TestSignersOfTwoLightTransitionsAreMerged(t *testing.T) {
+	fileSystem := memfs.New(1)
+	store := openStore(t, fileSystem)
+	genesis := store.GetNetwork()
+	offered := decodeRecordTransition(t, buildReplacement(t, genesis, 4))
+	certificate := chain.ReadCertificate(codec.NewReader(offered.Certificate), genesis)
+	certificate.Headers = certificate.Headers[1:]
+	testutil.RequireNoError(t, store.AddRecord(buildReplacement(t, genesis, 3)))
+	for _, isValid := range []bool{false, true} {
+		certificate.Headers[2].Signature[0] ^= 1
+		offered.Certificate = certificate.Append(nil)
+		if isRaised, err := store.OfferTransition(1, offered); isRaised != isValid || errors.Is(err, chain.ErrInvalid) == isValid {
+			t.Errorf("a fourth signature whose validity is %t gives %t and %v", isValid, isRaised, err)
+		}
+	}
 	fileSystem.Crash()
 	checkCappedHeight(t, openStore(t, fileSystem), 66, uncappedHeight)
 }
