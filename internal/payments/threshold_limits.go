@@ -48,7 +48,10 @@ func (r *report) findLimitingTransition(threshold chain.Percent, verifiesProofs 
 		return nil
 	}
 	entry, latest := r.limits.Transitions[threshold], r.certificates[0]
-	if entry == nil || entry.Network.Epoch == r.limits.PendingEpoch || latest == nil || latest.Headers[0].Body.Era <= entry.Network.FirstEra {
+	if entry == nil || entry.Network.Epoch == r.limits.PendingEpoch || latest == nil || latest.Commit.Epoch < entry.Network.Epoch {
+		return nil
+	}
+	if latest.Commit.Epoch == entry.Network.Epoch && latest.GetEra(entry.Network.Validators) <= entry.Network.FirstEra {
 		return nil
 	}
 	return entry

@@ -6,17 +6,37 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
+const limitedThreshold = 60
+
+// buildLimitedReport returns a report whose latest certificate is from era, in an epoch 1 that begins at era 2 with a light transition.
+func buildLimitedReport(era chain.Era) *report {
+	network, _ := testkit.NewNetwork([]chain.Weight{1, 1, 1, 1}, chain.GetDefaultParameters())
+	network.Epoch, network.FirstEra = 1, 2
+	current := &report{limits: new(epochstore.Limits)}
+	current.certificates[0] = testkit.NewCertificate(network, era, chain.Commit{Epoch: 1}, 3)
+	current.limits.Transitions[limitedThreshold] = &membership.Entry{Network: network, Threshold: 41}
+	return current
+}
+
 func TestLimitIsNotDeclaredWhileItsEpochIsPending(t *testing.T) {
-	const threshold = 60
-	current, header := report{limits: new(epochstore.Limits)}, &chain.Header{Body: &chain.HeaderBody{Era: 3}}
-	current.certificates[0] = &chain.Certificate{Headers: []*chain.Header{header}}
-	current.limits.Transitions[threshold] = &membership.Entry{Network: &chain.Network{Epoch: 1, FirstEra: 2}, Threshold: 41}
+	current := buildLimitedReport(3)
 	for pendingEpoch := range chain.Epoch(3) {
 		current.limits.PendingEpoch = pendingEpoch
-		if err := current.checkReachable(threshold, false); (err == nil) != (pendingEpoch == 1) {
+		if err := current.checkReachable(limitedThreshold, false); (err == nil) != (pendingEpoch == 1) {
 			t.Errorf("the pending epoch %d gives %v, expected an error unless it is 1", pendingEpoch, err)
+		}
+	}
+}
+
+func TestEraOfOneSignerDoesNotDecideALimit(t *testing.T) {
+	for era, falseEra := range map[chain.Era]chain.Era{2: 3, 3: 2} {
+		current := buildLimitedReport(era)
+		current.certificates[0].Headers[0].Body = &chain.HeaderBody{Era: falseEra}
+		if err := current.checkReachable(limitedThreshold, false); (err == nil) != (era == 2) {
+			t.Errorf("a certificate of era %d gives %v, expected an error only after era 2", era, err)
 		}
 	}
 }

@@ -5,7 +5,7 @@
 **Cause.** A retired key signs only the last block, so the first era cannot raise its transition. But nodes asked nobody during that era, at whose end they declare the limit, and they never asked observers.
 
 **Fix.** If a change retires a key, requests begin 0.1 s after it. Otherwise they begin as soon as the first era ends. Each interval also has a request to one observer, and after the retirement of a key each observer is asked once for its transition of any threshold. The store merges the signers of an offered certificate of the last block with its own, since two bare quorums can differ.
-Earlier requests alone left the false error in 1 of 36 replacements, for 0.2 s. So a node also declares a new limit only after five requests, which take 6.3 s.
+Earlier requests alone left the false error in 1 of 36 replacements, for 0.2 s. So a node also declares a new limit only after five requests, which take 6.3 s. It takes the era from most of a certificate's signers, since a hostile one can name any (`TestEraOfOneSignerDoesNotDecideALimit`).
 
 **Cost.** One more request per interval while a transition is below 66%. After the retirement of a key, each observer sends its transition once to each connected validator.
 
