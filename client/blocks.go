@@ -263,8 +263,27 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 			return 0, fmt.Errorf("%w: governance has halted the chain after block %d", ErrFutureTime, high)
 		}
 	}
-	// These two commits cannot be forged, so instant alone decides whether the search uses commits that are only compared.
+	// bisectRange narrows low and high until they are adjacent, or their midpoint is below minHeight.
+	bisectRange := func(minHeight Height) error {
+		for low.Height+1 < high && low.Height+(high-low.Height)/2 >= minHeight {
+			middle, err := c.proveCommit(ctx, low.Height+(high-low.Height)/2, DefaultThreshold, nil)
+			if err != nil {
+				return err
+			}
+			if middle.commit.Time > timestamp {
+				high = middle.commit.Height
+			} else {
+				low = &middle.commit
+			}
+		}
+		return nil
+	}
+	// No commit from these two heights on can be forged, so instant alone decides whether the search uses commits that are only compared.
+	// Each pivot is proved only when the bisection would pass below it, because the nodes may have pruned its block.
 	for _, height := range []Height{c.findTrustedHeight(), c.findLinkBoundary()} {
+		if err := bisectRange(height); err != nil {
+			return 0, err
+		}
 		if height <= low.Height {
 			break
 		}
@@ -279,16 +298,8 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 			low = &pivot.commit
 		}
 	}
-	for low.Height+1 < high {
-		middle, err := c.proveCommit(ctx, low.Height+(high-low.Height)/2, DefaultThreshold, nil)
-		if err != nil {
-			return 0, err
-		}
-		if middle.commit.Time > timestamp {
-			high = middle.commit.Height
-		} else {
-			low = &middle.commit
-		}
+	if err := bisectRange(0); err != nil {
+		return 0, err
 	}
 	if low.Height != 0 && !low.IsExtended {
 		return 0, fmt.Errorf("the time is before the activation of rules version 2; the blocks up to height %d have no time, so select them by height", low.Height)

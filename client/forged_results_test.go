@@ -142,6 +142,27 @@ func TestRetiredKeysMoveNoTimeToADistantHeight(t *testing.T) {
 	})
 }
 
+func TestSearchForARecentTimeNeedsNoBlockAtTheTrustedHeight(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildSteppedChain(t, 10, func(*rpctest.Chain) {})
+		firstHeight := ledger.GetFinalHeight(1) + 1
+		for range 3 * firstHeight {
+			time.Sleep(time.Second)
+			ledger.AdvanceTime(0)
+		}
+		instant, expectedHeight := time.Now(), ledger.GetFinalHeight(1)
+		time.Sleep(time.Second)
+		ledger.AdvanceTime(0)
+		client := startBoundaryClient(t, ledger, 0, &heightRangeBackend{Chain: ledger, nextHeight: firstHeight})
+		if height, err := client.FindLastHeight(t.Context(), instant); err != nil || height != expectedHeight {
+			t.Errorf("the height is %d with error %v, expected %d", height, err, expectedHeight)
+		}
+		if _, err := client.proveCommit(t.Context(), client.findTrustedHeight(), DefaultThreshold, nil); err == nil || client.findTrustedHeight() <= 1 {
+			t.Errorf("the error at trusted height %d is %v, expected a pruned block after a retirement", client.findTrustedHeight(), err)
+		}
+	})
+}
+
 // longChainBackend proves each height of the branch with the certificate of its last block, unless servesShortChains is set.
 type longChainBackend struct {
 	*branchBackend
