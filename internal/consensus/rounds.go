@@ -59,6 +59,9 @@ type roundState struct {
 	repairState
 }
 
+// maxSkippedRoundCount is the distance by which a validator that is merely late advances its round.
+const maxSkippedRoundCount = 3
+
 func (c *Core) initializeRounds() {
 	c.proposals = map[chain.Round][]*dag.Unit{}
 	c.scoreChain(c.graph.Genesis)
@@ -147,6 +150,10 @@ func (c *Core) enterRound(round chain.Round) {
 	c.config.Counters.Rounds++
 	if c.base != nil {
 		c.scoreChain(c.base.Vote)
+	}
+	if round > c.round+maxSkippedRoundCount {
+		// The node has been absent, and its return may end a stall.
+		c.firstChangeRound = round + dag.ActiveRounds
 	}
 	c.round, c.leaders = round, c.rankLeaders(round)
 	c.hasForwarded, c.hasHedged, c.expectations, c.repairState = false, false, c.expectations[:0], repairState{}

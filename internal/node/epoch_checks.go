@@ -45,7 +45,13 @@ func (n *node) runEpochChecks(ctx context.Context) error {
 	}
 	for ticks := time.Tick(epochCheckInterval); checkReferences() != nil; {
 		if n.hasFetchedEpochs() {
-			return checkReferences()
+			err := checkReferences()
+			// The node may have taken the lease from a healthy process by now, so its stop could stall the chain.
+			if err != nil && n.takesOver && n.checkTakeOverKey() == nil {
+				n.logger.Error("the node ignores an entry of its configuration, and stops for it at a start without --take-over", "cause", err)
+				return nil
+			}
+			return err
 		}
 		select {
 		case <-ctx.Done():

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/peer/floodguard"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -43,8 +44,10 @@ func (r *Replica) offerChanges(peer transport.PeerID) {
 	if int(peer) >= r.validators.Len() {
 		return
 	}
+	// A build without rules version 3 lets an outdated change replace its correction.
+	ordersRivals := len(r.changes.pending) != 0 && r.config.Network.GetEraStart(r.checkpoint).Rules >= chain.RulesVersion3
 	for _, held := range r.changes.pending {
-		if !r.isFollower() || !held.wasSent {
+		if (!r.isFollower() || !held.wasSent) && (ordersRivals || held.isSubmitted) {
 			held.isUnsent[peer], r.changes.sendAt = true, 0
 		}
 	}

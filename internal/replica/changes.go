@@ -122,7 +122,7 @@ func (r *Replica) checkChange(change *membership.Change, context membership.Cont
 	return err
 }
 
-// checkSubmission checks a change from a client or an observer by the activity that the node sees, and by the pending change of its signers.
+// checkSubmission checks a change from a client or an observer by the activity that the node sees.
 func (r *Replica) checkSubmission(change *membership.Change) error {
 	context := r.buildChangeContext()
 	// An observer sees only the validators that complete its certificates first.
@@ -131,14 +131,7 @@ func (r *Replica) checkSubmission(change *membership.Change) error {
 			context.Active[index] = r.core.GetValidatorView(chain.ValidatorIndex(index)).IsActive
 		}
 	}
-	if err := r.checkChange(change, context); err != nil {
-		return err
-	}
-	if rival := r.changes.findRival(change); rival != nil && rival.ExpiresAt > change.ExpiresAt {
-		return &membership.Refusal{Cause: membership.CauseConflict, Detail: fmt.Sprintf(
-			"a pending change of the same signers expires later, at %s; only one that expires after it can replace it", membership.FormatSeconds(rival.ExpiresAt))}
-	}
-	return nil
+	return r.checkChange(change, context)
 }
 
 // removeOutdatedChanges follows a change of the era, whose epoch or bans have applied some changes and made others inapplicable.
@@ -163,10 +156,11 @@ func (r *Replica) isChangePending(change *membership.Change) bool {
 	return slices.ContainsFunc(r.changes.pending, func(held *pendingChange) bool { return isEqual(held.Change) })
 }
 
-// isExpiredByClock reports whether change must be neither taken nor refused: a block that others
-// have voted for may carry it, until a final block is past its expiry.
-func (r *Replica) isExpiredByClock(change *membership.Change) bool {
-	return change.CheckExpiry(r.config.GetWallTime()) != nil
+// isObsolete reports whether a submitted change has expired by the clock, or before its rival. It is then neither
+// taken nor refused, since a block that others have voted for may carry it until a later one is final.
+func (r *Replica) isObsolete(change *membership.Change) bool {
+	rival := r.changes.findRival(change)
+	return change.CheckExpiry(r.config.GetWallTime()) != nil || (rival != nil && rival.ExpiresAt > change.ExpiresAt)
 }
 
 // SubmitChange passes a client's change, whose signatures the caller has checked, to the leaders. A validator does so
@@ -177,7 +171,7 @@ func (r *Replica) SubmitChange(now time.Duration, change *membership.Change) err
 		r.spreadChange(held)
 	} else if err := r.checkSubmission(change); err != nil && !r.isChangePending(change) {
 		return err
-	} else if err == nil && !r.isExpiredByClock(change) {
+	} else if err == nil && !r.isObsolete(change) {
 		r.spreadChange(r.changes.addChange(change))
 	}
 	return nil
@@ -205,7 +199,7 @@ func (r *Replica) handleChange(peer transport.PeerID, encoded []byte) {
 		// Its sender may have another block time or other standings, so a refusal is no fault.
 		// A validator has accepted the change, so this node holds it whoever is active.
 		if isFromValidator && (r.changes.isSuperseded(changes[0]) || r.checkChange(changes[0], r.buildChangeContext()) != nil) ||
-			!isFromValidator && (r.isExpiredByClock(changes[0]) || r.checkSubmission(changes[0]) != nil) {
+			!isFromValidator && (r.isObsolete(changes[0]) || r.checkSubmission(changes[0]) != nil) {
 			return
 		}
 		err = changes[0].VerifySignatures(r.config.Network.ChainID, r.config.Verifier)

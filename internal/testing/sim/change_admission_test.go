@@ -260,8 +260,8 @@ func TestReplacedChangeNeverReplacesItsCorrection(t *testing.T) {
 			}
 		})
 		r.runAt(7500*time.Millisecond, func() {
-			if cause := r.nodes[1].submitChange(halt); cause != membership.CauseConflict {
-				t.Errorf("the replaced change has the cause %q, expected %q", cause, membership.CauseConflict)
+			if cause := r.nodes[1].submitChange(halt); cause != "" {
+				t.Errorf("the replaced change has the cause %q, expected none, since a block may carry it", cause)
 			}
 		})
 		r.runAt(scenario.MinDuration-time.Millisecond, func() { isHalted = r.latest.IsHalted })
@@ -276,11 +276,20 @@ func TestReplacedChangeNeverReplacesItsCorrection(t *testing.T) {
 // Without validator 0, the five validators that run after the stall would be four of six, which is no quorum.
 func TestChangeFromAStallWaitsUntilFailedValidatorsAreInactive(t *testing.T) {
 	t.Parallel()
-	const stallTime = 4500 * time.Millisecond
+	checkChangeFromAStall(t, 1, 0)
+	// The returning validator has failed long before the stall, and so has not seen it.
+	for seed := range uint64(4) {
+		checkChangeFromAStall(t, seed, 4*time.Second)
+	}
+}
+
+func checkChangeFromAStall(t *testing.T, seed uint64, lead time.Duration) {
+	stallTime := 4500*time.Millisecond + lead
 	scenario := newGovernedScenario(7)
+	scenario.Seed = seed
 	scenario.Parameters.EraRounds, scenario.StopsAtHeal = 256, true
 	scenario.Faults = []Fault{
-		{Kind: FaultKill, Nodes: []int{4}, Start: stallTime, Duration: 8 * time.Second},
+		{Kind: FaultKill, Nodes: []int{4}, Start: stallTime - lead, Duration: 8*time.Second + lead},
 		{Kind: FaultKill, Nodes: []int{5, 6}, Start: stallTime, Duration: 20 * time.Second},
 	}
 	var status replica.Status
