@@ -148,6 +148,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The advice after two exports paid twice](bugs/advice-after-two-exports.md)
 - [A final transfer was not found if all queried nodes lagged](bugs/all-queried-nodes-lagged.md)
 - [`verify` accepted a proof file with a false amount](bugs/ambiguous-json.md)
+- [Anonymous calls rebuilt all missing seals ahead of accounts](bugs/anonymous-calls-rebuilt-all-seals.md)
 - [Floods of refused calls and HTTP/2 control frames](bugs/api-floods.md)
 - [The archive of an exported chain proved no past balance, and lacked the last block](bugs/archive-of-an-exported-chain.md)
 - [An archive's source could fill its log and memory](bugs/archive-source-filled-the-log.md)
@@ -200,6 +201,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Evidence of a future era accused the next key of its index](bugs/evidence-of-a-future-era.md)
 - [`transfer.js` hid a payment, or reported one payment four times](bugs/example-pays-twice.md)
 - [transfer.js repeated its previous payment](bugs/example-reuses-a-nonce.md)
+- [Expired transfers filled the Go client's window](bugs/expired-transfers-filled-the-client-window.md)
 - [A payment that expired within the last exported blocks was never settled](bugs/expiry-in-the-last-exported-blocks.md)
 - [No archive proved an expiry near the boundary of two ranges](bugs/expiry-near-an-archive-boundary.md)
 - [`export` advised repeating a complete import](bugs/export-advice-after-a-complete-import.md)
@@ -247,6 +249,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [On a halted chain, a validator never fetched what it lacked](bugs/halted-chain-never-repaired.md)
 - [A hardware signer's payments were `unknown` for good after pruning](bugs/hardware-wallet-after-pruning.md)
 - [The end of a partition confirmed a superseded process](bugs/healed-partition-confirmed-a-start.md)
+- [Nodes requested a heavier transition too late, and never from a removed validator](bugs/heavier-transition-was-not-requested.md)
 - [A validator with over a third of the weight forked after a missed takeover](bugs/heavy-validator-misses-a-takeover.md)
 - [`history --to` failed because of entries above its range](bugs/history-above-its-range.md)
 - [A JSON poller credited deposits twice](bugs/history-entry-above-the-final-height.md)
@@ -278,6 +281,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A layered bomb cost some nodes twice as much as others](bugs/layered-bomb-pages.md)
 - [A rebuild of the ledger executed an adopted block](bugs/ledger-rebuild-executed-an-adopted-block.md)
 - [A damaged ledger waited for an operator, and damaged blocks for a reader](bugs/ledger-rebuild.md)
+- [A light change removed or hid the proofs of earlier blocks](bugs/light-change-removed-proofs.md)
 - [Symbolic links split the record of a key's nonces](bugs/linked-nonce-files.md)
 - [One long catch-up response left an archive without proofs](bugs/long-chain-of-commits.md)
 - [A long idle round made healthy validators unready](bugs/long-idle-round-made-validators-unready.md)
@@ -448,6 +452,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A stream's threshold check accepted a summit proof, and one signer's era](bugs/stream-limit-check-took-weak-evidence.md)
 - [After a change with a low threshold, streams hung and TypeScript paid without a possible proof](bugs/streams-hung-after-a-limiting-change.md)
 - [Payments hung on a healthy network](bugs/stuck-payments.md)
+- [A submission above a node's limit moved funds and then timed out](bugs/submission-above-a-limit.md)
 - [Commands reported success for a home that could not start](bugs/success-for-a-home-that-cannot-start.md)
 - [A superseded process did not halt after a checkpoint with its copy's signature](bugs/superseded-process-did-not-halt.md)
 - [A paused validator sent a conflicting unit after its copy took over](bugs/superseded-process-sends-units.md)
@@ -480,10 +485,12 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The upgrade refused undamaged homes or hid their blocks](bugs/upgrade-hid-uncertified-blocks.md)
 - [The verification of old block files ignored SIGTERM](bugs/upgrade-ignored-sigterm.md)
 - [A home of the previous release did not start on a full disk](bugs/upgrade-on-a-full-disk.md)
+- [The upgrade retracted thresholds of earlier epochs](bugs/upgrade-retracted-thresholds.md)
 - [The upgrade trusted adopted blocks without evidence](bugs/upgrade-trusted-blocks-without-evidence.md)
 - [An upgrade with a lost ledger hid intact blocks](bugs/upgrade-with-a-lost-ledger.md)
 - [The removal of validator 0 stopped every observer with one upstream](bugs/upstreams-took-validator-weights.md)
 - [A validator that had missed a few rounds never returned to a fast chain](bugs/validator-served-as-an-observer.md)
 - [A wallet failed every payment after an outage](bugs/wallet-deadlock-at-the-skip-limit.md)
 - [An observer never left a wrong advertised address](bugs/wrong-advertised-address.md)
+- [A node ignored an anchor with a wrong hash](bugs/wrong-anchor-was-ignored.md)
 - [A zeroed batch file was trusted if the era began during a registration](bugs/zeroed-log-after-a-registration.md)

@@ -198,3 +198,32 @@ func TestKnownIssueHomeThatHasObservedNeedsAnOverrideForItsNextKey(t *testing.T)
 		return err
 	})
 }
+
+// cancelingLog calls cancel at the first line that contains text.
+type cancelingLog struct {
+	text   string
+	cancel func()
+}
+
+func (l cancelingLog) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), l.text) {
+		l.cancel()
+	}
+	return len(line), nil
+}
+
+func TestUnknownPeerNameDoesNotStopATakeOver(t *testing.T) {
+	t.Parallel()
+	g := createGovernedNetwork(t)
+	g.startValidators()
+	g.nodes[1].waitForMetricsPage(t, "/metrics", http.StatusOK, `bulrush_signing_role{role="holder"} 1`)
+	second := g.nodes[1].createSecondHome(t)
+	second.settings.Peers.Addresses = map[string]string{"misspelled": g.addresses[4]}
+	testutil.RequireNoError(t, second.settings.Save(filepath.Join(second.directory, home.ConfigFile)))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	err := Run(ctx, Options{Home: second.directory, LogOutput: cancelingLog{"ignores an entry", cancel}, TakesOver: true})
+	if err != nil || !errors.Is(ctx.Err(), context.Canceled) {
+		t.Errorf("Run returned %v after %v, expected it to log the name and continue", err, ctx.Err())
+	}
+}

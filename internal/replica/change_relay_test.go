@@ -94,3 +94,19 @@ func TestValidatorSendsItsPendingChangesToAConnectingPeerUntilTheyExpire(t *test
 		wallTime = wallTime.Add(time.Second)
 	}
 }
+
+func TestOnlyTheEntryNodeOffersAChangeBeforeRulesVersion3(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 4, 20, 1)
+	blocks.Network.Parameters.Rules = chain.RulesVersion2
+	change := membershiptest.BuildChange(membershiptest.AddGovernance(blocks.Network), membership.Action{Kind: membership.Halt})
+	config, connections := newConfig(t, blocks, 0)
+	sentCount := 0
+	config.Transport = changeReceiver{connections, func([]byte) { sentCount++ }}
+	holder := startupFixture{openReplica(t, config), t}
+	testutil.RequireNoError(t, holder.HandleMessage(0, 2, change.Append([]byte{kindChange})))
+	holder.HandleConnected(holder.now, 1)
+	holder.advanceTime(time.Second)
+	if listedCount := len(host{holder.Replica}.ListChanges()); sentCount != 0 || listedCount != 1 {
+		t.Errorf("%d changes are sent and %d listed for a proposal, expected 0 and 1", sentCount, listedCount)
+	}
+}
