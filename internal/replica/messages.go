@@ -58,6 +58,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 		r.handleFreshnessMessage(peer, encoded)
 	case encoded[0] == KindRelayedMessage && r.isValidatorLink(peer):
 		r.handleRelayedMessage(chain.ValidatorIndex(peer), encoded)
+	case encoded[0] == KindRelayedMessage && r.isValidator:
+		r.handleStandbyRelayedMessage(peer, encoded)
 	case encoded[0] == kindLinkShortage && r.isValidatorLink(peer):
 		r.handleLinkShortage(peer, encoded)
 	case encoded[0] == kindDistances:

@@ -86,11 +86,12 @@ func (r *Replica) relayMissingQueries() {
 // relayRequest sends request to a random subset of the peers for which isTarget is true, each through a random other peer.
 func (r *Replica) relayRequest(request []byte, isTarget func(chain.ValidatorIndex) bool) {
 	var relays, targets []chain.ValidatorIndex
+	isStandbyQuery := r.standby.isActive && r.isReadBarrierUnknown() && request[0] == wire.KindStartupQuery
 	for _, peer := range r.listUnbannedPeers() {
 		if isTarget(peer) {
 			targets = append(targets, peer)
 		}
-		if r.isConnected(peer) {
+		if r.isConnected(peer) || (isStandbyQuery && r.isReachable(peer)) {
 			relays = append(relays, peer)
 		}
 	}
@@ -136,12 +137,45 @@ func (r *Replica) handleRelayedMessage(peer chain.ValidatorIndex, encoded []byte
 		r.penalizePeer(transport.PeerID(peer), fmt.Errorf("%w: message from validator %d to validator %d has a second relay",
 			chain.ErrInvalid, message.source, message.target))
 	case message.target != r.self:
-		if r.isConnected(message.target) && r.relayLimiter.tryCharge(r.now, peer, roleForwardedSource) &&
-			r.relayLimiter.tryChargeShared(r.now, message.target, roleForwardedTarget, peer) {
-			r.sendEncoded(message.target, encoded)
-		}
+		r.forwardRelayedMessage(message, encoded)
 	default:
 		r.deliverRelayedMessage(peer, message)
+	}
+}
+
+// handleStandbyRelayedMessage forwards the start-up query of a standby, and records the route of the response.
+// It drops anything else without a penalty, because a standby's epoch is not screened.
+func (r *Replica) handleStandbyRelayedMessage(peer transport.PeerID, encoded []byte) {
+	validator, isStandby := r.config.Connections.FindStandbyValidator(peer)
+	if !isStandby {
+		return
+	}
+	message, err := decodeRelayedMessage(r.validators, encoded)
+	if err != nil || transport.PeerID(message.source) != validator || message.target == r.self || message.inner[0] != wire.KindStartupQuery {
+		return
+	}
+	r.standby.relayRoutes = append(slices.DeleteFunc(r.standby.relayRoutes, func(route relayRoute) bool { return route.peer == peer }),
+		relayRoute{peer, message.nonce})
+	r.forwardRelayedMessage(message, encoded)
+}
+
+// forwardRelayedMessage sends encoded to the standby whose query it responds to, or else to the target's validator connection.
+func (r *Replica) forwardRelayedMessage(message *relayedMessage, encoded []byte) {
+	index := slices.IndexFunc(r.standby.relayRoutes, func(route relayRoute) bool {
+		if route.nonce != message.nonce {
+			return false
+		}
+		validator, isStandby := r.config.Connections.FindStandbyValidator(route.peer)
+		return isStandby && validator == transport.PeerID(message.target)
+	})
+	switch {
+	case index < 0 && !r.isConnected(message.target):
+	case !r.relayLimiter.tryCharge(r.now, message.source, roleForwardedSource):
+	case !r.relayLimiter.tryChargeShared(r.now, message.target, roleForwardedTarget, message.source):
+	case index < 0:
+		r.sendEncoded(message.target, encoded)
+	default:
+		r.config.Transport.Send(r.standby.relayRoutes[index].peer, transport.LaneLive, encoded)
 	}
 }
 

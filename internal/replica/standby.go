@@ -15,6 +15,14 @@ type standbyMode struct {
 	isActive bool
 	// checkAt is the earliest time of the next count of the connections.
 	checkAt time.Duration
+	// relayRoutes has at most one entry for each PeerID of another key's standby, in either mode.
+	relayRoutes []relayRoute
+}
+
+// relayRoute is the sender and the nonce of a standby's start-up query that this node has forwarded.
+type relayRoute struct {
+	peer  transport.PeerID
+	nonce uint64
 }
 
 // isFollower reports whether the peers treat this node as an observer.
