@@ -260,7 +260,8 @@ func (m *Mesh) installConnection(target *peer, link *connection, received hello)
 		target.dialError = nil
 	}
 	m.classifyProcess(target)
-	if record := received.verifiedRecord; record != nil && target.isValidator && record.key == target.key {
+	// A standby's record must reach its holder too, which then replaces it.
+	if record := received.verifiedRecord; record != nil && cmp.Or(link.standbyOf, target).isValidator && record.key == target.key {
 		m.storeAddressRecord(record)
 	}
 	if record := m.addressRecords[target.key]; record != nil {
