@@ -133,6 +133,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Rules version 3 without a new header layout](decisions/rules-version-3.md)
 - [Stored seals and outcome trees](decisions/stored-seals.md)
 - [Which process has a validator's weight](decisions/weight-of-a-standby.md)
+- [What the fixes of halts, forks and losses cost the main job](decisions/cost-of-the-first-fixes.md)
 
 ## Bugs
 
@@ -240,6 +241,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Floods that delay a resumption beyond 10 s](bugs/floods-and-resumption.md)
 - [The log of a validator that only followed the chain grew without bound](bugs/follower-log-grew.md)
 - [Formatting a key printed its seed](bugs/formatted-seed.md)
+- [A former holder with an intact home assumed a loss of data](bugs/former-holder-assumed-a-loss-of-data.md)
 - [A former holder kept its key's connections from a confirmed home](bugs/former-holder-blocked-a-confirmed-home.md)
 - [A restarted node refused a transfer that a peer had forwarded first](bugs/forwarded-then-submitted.md)
 - [Forwards flooded a slow uplink](bugs/forwards-on-a-slow-uplink.md)
@@ -365,6 +367,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A rebuild replaced final blocks](bugs/rebuild-replaces-final-blocks.md)
 - [A rebuilt validator signed twice, or the rebuild never ended](bugs/rebuild-signs-twice.md)
 - [A rebuild refused without a direct link to every validator](bugs/rebuild-without-a-direct-link.md)
+- [A read by a recent time needed the block at the trusted height](bugs/recent-time-needed-the-trusted-height.md)
 - [A recovered validator in standby mode reported an older balance](bugs/recovered-validator-in-standby-mode.md)
 - [A paid payment went from unknown to refused](bugs/refusal-after-acceptance.md)
 - [A node refused a transfer that it had forwarded, after a restore or a burst](bugs/refusals-after-a-lost-home.md)
@@ -439,9 +442,11 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [No critical alert fired while a stopped chain was `catching_up`](bugs/stall-alert-while-catching-up.md)
 - [In a stall, a proved balance with a deadline of 10 s failed](bugs/stall-exhausted-the-balance-deadline.md)
 - [Standbys continued a chain beyond its export](bugs/standby-continued-an-exported-chain.md)
+- [A new standby could not relay its start-up query](bugs/standby-could-not-relay-its-query.md)
 - [A standby that connected first kept its validator from signing](bugs/standby-displaced-a-first-home.md)
 - [A standby responded for its holder in a rebuild](bugs/standby-passed-the-rebuild-guard.md)
 - [A standby that reached only standbys did not take over](bugs/standby-reached-only-standbys.md)
+- [A restarted standby's address record hid its holder's](bugs/standby-record-did-not-reach-its-holder.md)
 - [Standbys kept the holders of two sites apart](bugs/standbys-kept-holders-apart.md)
 - [Standbys lowered the read barrier](bugs/standbys-lowered-the-read-barrier.md)
 - [A star stayed slow after a stalled connection](bugs/star-stayed-slow-after-a-stall.md)

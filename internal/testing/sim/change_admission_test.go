@@ -113,7 +113,9 @@ func TestChangeThatExpiresInAStallNeverApplies(t *testing.T) {
 						}
 					})
 					// Only a final block past the expiry makes a refusal final.
-					r.runWhen(func() bool { return r.nodes[1].isRunning() && change.CheckExpiry(r.nodes[1].store.GetLastCommit().Time) != nil }, func() {
+					r.runWhen(func() bool {
+						return r.nodes[1].isRunning() && change.CheckExpiry(r.nodes[1].store.GetLastCommit().Time) != nil
+					}, func() {
 						r.runAt(r.now+2*time.Second, func() { finalCause = r.nodes[1].submitChange(change) })
 					})
 				}
