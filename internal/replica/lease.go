@@ -48,10 +48,6 @@ func (r *Replica) ownsLatestLease() bool {
 	return int(r.self) < len(leases) && home.OwnsLease(&leases[r.self])
 }
 
-func (r *Replica) isRollbackSuspected() bool {
-	return r.signing != nil && r.signing.IsRollbackSuspected()
-}
-
 // hasLaterLease reports whether the chain has granted the key of peer a lease after era.
 func (r *Replica) hasLaterLease(peer chain.ValidatorIndex, era chain.Era) bool {
 	leases := r.core.GetDAG().Start.Leases
@@ -113,9 +109,6 @@ func (r *Replica) advanceSigning() {
 		r.noteLostData()
 	}
 	if output.Home != nil {
-		if r.isRollbackSuspected() {
-			r.log.Append(r.encodeLostHeights())
-		}
 		r.log.Append(encodeHomeRecord(*output.Home, r.logIdentity))
 		if r.syncLog(); r.err != nil {
 			return

@@ -114,8 +114,6 @@ func (r *Replica) isReadBarrierUnknown() bool {
 func (r *Replica) isBelowStartupHeight() bool {
 	isBelow := r.getDurableHeight(chain.NetworkThreshold) < r.barrier.height
 	switch {
-	case r.isRollbackSuspected():
-		return true
 	case r.barrier.height == 0 || r.isStartupObsolete():
 		return false
 	case r.barrier.hasLostData:

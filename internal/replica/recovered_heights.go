@@ -110,7 +110,7 @@ func (r *Replica) ReportRecoveredState() error {
 
 // listFinalityRecords returns the records that follow the era record in a new log.
 func (r *Replica) listFinalityRecords() (records [][]byte) {
-	if r.mayLackHeights() || r.finalHeights[chain.MaxThreshold] < r.recovery.lostHeight {
+	if r.recovery.hasLostHeights || r.finalHeights[chain.MaxThreshold] < r.recovery.lostHeight {
 		records = append(records, r.encodeLostHeights())
 	}
 	for _, proof := range r.proofs.logged {
@@ -119,11 +119,8 @@ func (r *Replica) listFinalityRecords() (records [][]byte) {
 	return records
 }
 
-// mayLackHeights is what the log records. A later process could not resolve a suspected rollback, so it assumes a loss.
-func (r *Replica) mayLackHeights() bool { return r.recovery.hasLostHeights || r.isRollbackSuspected() }
-
 func (r *Replica) encodeLostHeights() []byte {
-	record := codec.AppendBool([]byte{recordLostHeights}, r.mayLackHeights())
+	record := codec.AppendBool([]byte{recordLostHeights}, r.recovery.hasLostHeights)
 	if r.recovery.lostHeight != 0 {
 		record = binary.BigEndian.AppendUint64(record, uint64(r.recovery.lostHeight))
 	}
@@ -186,7 +183,6 @@ func (r *Replica) evaluateContinuity(state State) Continuity {
 		return ContinuityLostOffline
 	case hasLostData:
 		return ContinuityLost
-	case r.isRollbackSuspected():
 	case (r.isValidator && r.isStarted()) || r.hasReached(r.startedAt+rollbackDetectionTimeout):
 		return ContinuityAssumed
 	}

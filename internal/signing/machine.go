@@ -95,8 +95,6 @@ type Machine struct {
 	request *chain.LeaseRequest
 	// foreignUnit is the highest known unit of the key that the log lacked, or nil.
 	foreignUnit *unitPosition
-	// suspectedHome is the home that a unit of a later era has made this process abandon, until that era's lease is known.
-	suspectedHome *Home
 	// duplicateUnit is the cause of StateDuplicate.
 	duplicateUnit unitPosition
 
@@ -153,10 +151,6 @@ func (m *Machine) GetState() State { return m.state }
 
 // OwnsLease reports whether the lease of the current era belongs to this home.
 func (m *Machine) OwnsLease() bool { return m.home.OwnsLease(m.getLease()) }
-
-// IsRollbackSuspected reports whether the key has signed in a later era, whose lease will show if the log is rolled back.
-// It becomes true only together with an Output.Home.
-func (m *Machine) IsRollbackSuspected() bool { return m.suspectedHome != nil }
 
 // MaySign reports whether the process may sign the units of the current era.
 func (m *Machine) MaySign() bool { return m.state == StateHolder || m.state == StateResumed }
@@ -235,22 +229,8 @@ func (m *Machine) EnterEra(now time.Duration, start *chain.EraStart) {
 	default:
 		m.setState(m.selectWaitingState(false))
 	}
-	if m.suspectedHome != nil {
-		m.resolveSuspectedRollback()
-	}
 	if m.foreignUnit != nil {
 		m.checkForeignUnit(*m.foreignUnit)
-	}
-}
-
-// resolveSuspectedRollback follows a change of m.start. Only a lease of another home that began by the era of
-// foreignUnit explains that unit.
-func (m *Machine) resolveSuspectedRollback() {
-	switch lease := m.getLease(); {
-	case !m.suspectedHome.OwnsLease(lease) && lease.FirstEra <= m.foreignUnit.era:
-		m.suspectedHome = nil
-	case m.start.Era >= m.foreignUnit.era:
-		m.suspectedHome, m.output.IsRolledBack = nil, true
 	}
 }
 
@@ -274,15 +254,9 @@ func (m *Machine) checkForeignUnit(unit unitPosition) {
 		m.abandonHomeID()
 		m.setState(StateDuplicate)
 	case m.OwnsLease():
-		if unit.era > m.start.Era {
-			m.suspectedHome = new(m.home)
-		} else {
-			m.output.IsRolledBack = true
-		}
+		m.output.IsRolledBack = true
 		m.abandonHomeID()
 		m.setState(m.selectWaitingState(false))
-	case m.suspectedHome != nil && unit.era <= m.start.Era:
-		m.suspectedHome, m.output.IsRolledBack = nil, true
 	case !m.home.LacksUnits:
 		m.home.LacksUnits, m.output.Home = true, &m.home
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** It took its successor's unit of a later era as proof of a rollback, and waited for a quorum of the other keys' holders.
 
-**Fix.** Such a unit still ends the home's lease at once. But the process decides about a loss of data only when it knows a later lease, and is `catching_up` until then. Another home's lease that began by the unit's era explains the unit. Postponing the end of the lease too failed: a restart forgot the unit and resumed.
+**A fix that was undone.** In a46eeb23, such a unit still ended the home's lease at once, but the process decided about a loss of data only when it knew a later lease. Another home's lease that began by the unit's era explained the unit. Postponing the end of the lease too failed: a restart forgot the unit and resumed.
 
-**Tests.** `TestUnitOfALaterEraIsJudgedByTheLeaseOfThatEra` and `TestSuspectedRollbackBecomesALossOfDataOnlyAtARestart`.
+A restored disk image whose lease had moved could then not be told from an intact home, and used an observer's check. An independent test restored one beside two standbys just after a partition, and got an older balance with `is_current` for 2 s, in 5 of 5 runs. A wrong answer is worse than the wait, so the bug is open.
 
-**Cost.** A process still assumes a loss if it restarts before the decision, or if the first later lease that it sees began after the highest unit that it knows. A restored disk image whose lease has moved meanwhile cannot be told from an intact home, so it uses an observer's check.
+**Not tried.** The barrier could count the response of the key's own holder, which completes the chain's quorum.
