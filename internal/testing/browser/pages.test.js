@@ -175,7 +175,8 @@ test("a stall names the absent validators, and the page of a stopped node does n
   assert.ok(tableWidth <= VIEWPORTS.phone.width, "the connection problems are outside a phone's screen");
   const accountPage = await browser.newPage({ viewport: VIEWPORTS.phone });
   await accountPage.goto(new URL(`account?address=${"ab".repeat(32)}`, page.url()).href);
-  await waitForText(accountPage, "#outdated", "does not follow the chain");
+  // The node refuses the lookup if the stall began before its last executed block was final at its threshold.
+  await waitForText(accountPage, "#outdated, #problem", "does not follow the chain");
   for (const nodeIndex of stoppedIndexes) network.startNode(nodeIndex);
   await waitForText(page, "#state", "voting");
   await stoppedPage.locator("#stale").waitFor({ state: "hidden" });
