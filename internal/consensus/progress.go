@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
-	"github.com/bulrush-network/bulrush/internal/consensus/leases"
 	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
 )
 
@@ -143,9 +142,7 @@ func (c *Core) hasNothingToOrder() bool {
 // isEraEndAwaited reports whether the next era brings a lease, or the rules under which transfers are ordered.
 func (c *Core) isEraEndAwaited() bool {
 	tally := cmp.Or(c.head, c.graph.Genesis).Leases
-	// A change that the first possible block has not taken may never apply, so it does not hasten later rounds.
-	awaitsChanges := c.round <= leases.MinEraRounds && len(c.config.Host.ListChanges()) != 0
-	return awaitsChanges || c.config.Start.Rules < chain.RulesVersion2 || !tally.IsEmpty() || len(tally.SelectRequests(c.config.Host.ListLeaseRequests())) != 0
+	return c.awaitsChanges() || c.config.Start.Rules < chain.RulesVersion2 || !tally.IsEmpty() || len(tally.SelectRequests(c.config.Host.ListLeaseRequests())) != 0
 }
 
 // countAbsentIfSoleQuorum computes pacemaker.RoundStart.AbsentCount.

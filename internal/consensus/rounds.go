@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
 	"github.com/bulrush-network/bulrush/internal/consensus/pacemaker"
@@ -39,9 +40,8 @@ type roundState struct {
 	hasHedged bool
 	// recoveryEndRound is the first round that may be idle again after a stall or a restart.
 	recoveryEndRound chain.Round
-	// firstChangeRound is the first round for a membership change after a stall or a restart. Rounds do not
-	// advance in a stall, so a validator that has failed before it counts as active until then.
-	firstChangeRound chain.Round
+	// changeRounds maps each pending membership change to the round of the first own unit that followed its receipt.
+	changeRounds map[*membership.Change]chain.Round
 
 	// highestRound is the highest round of an accepted unit.
 	highestRound chain.Round
@@ -58,9 +58,6 @@ type roundState struct {
 	complaintState
 	repairState
 }
-
-// maxSkippedRoundCount is the distance by which a validator that is merely late advances its round.
-const maxSkippedRoundCount = 3
 
 func (c *Core) initializeRounds() {
 	c.proposals = map[chain.Round][]*dag.Unit{}
@@ -96,7 +93,6 @@ func (c *Core) resumeRounds() {
 }
 
 func (c *Core) beginRecoveryRounds() {
-	c.firstChangeRound = c.round + dag.ActiveRounds
 	if c.config.Timing.IdleRound > maxRecoveryIdleRound {
 		c.recoveryEndRound = c.round + recoveryRoundCount
 	}
@@ -150,10 +146,6 @@ func (c *Core) enterRound(round chain.Round) {
 	c.config.Counters.Rounds++
 	if c.base != nil {
 		c.scoreChain(c.base.Vote)
-	}
-	if round > c.round+maxSkippedRoundCount {
-		// The node has been absent, and its return may end a stall.
-		c.firstChangeRound = round + dag.ActiveRounds
 	}
 	c.round, c.leaders = round, c.rankLeaders(round)
 	c.hasForwarded, c.hasHedged, c.expectations, c.repairState = false, false, c.expectations[:0], repairState{}

@@ -37,9 +37,7 @@ func (c *Core) signProposal(round chain.Round, panorama *dag.Panorama) *dag.Unit
 			Rules: start.Rules, Complaints: c.limitComplaints(parent, round, c.listComplaints(round)),
 			Time: c.chooseBlockTime(parent), LeaseRequests: parent.Leases.SelectRequests(c.config.Host.ListLeaseRequests()),
 		}
-		if round >= c.firstChangeRound {
-			c.graph.AddChanges(panorama, block, c.config.Host.ListChanges())
-		}
+		c.addChanges(panorama, block)
 		if _, err := c.graph.SetEraEnd(panorama, block, !c.isVerdictPending(parent) && !c.awaitsResumedValidators(parent, block)); err != nil {
 			c.haltCore(fmt.Sprintf("own block is not valid: %v", err))
 			return nil
@@ -218,6 +216,7 @@ func (c *Core) signUnit(draft *dag.Candidate) *dag.Unit {
 		return nil
 	}
 	c.noteAccepted(unit)
+	c.recordPendingChanges(unit.Body.Round)
 	if unit.Finalized.IsLastOfEra() {
 		c.prepareHandover(unit.Finalized)
 	}

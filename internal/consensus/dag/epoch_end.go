@@ -33,10 +33,14 @@ func (d *DAG) buildChangeContext(panorama *Panorama, header *chain.Block, standi
 }
 
 // AddChanges gives header, the block of a proposal with panorama, those of pending that it can carry. SetEraEnd follows.
-func (d *DAG) AddChanges(panorama *Panorama, header *chain.Block, pending []*membership.Change) {
+// A validator counts as active only if isLive holds for it too.
+func (d *DAG) AddChanges(panorama *Panorama, header *chain.Block, pending []*membership.Change, isLive func(chain.ValidatorIndex) bool) {
 	if len(pending) != 0 && d.allowsChanges(header.Round) {
 		standings := d.computeNextStandings(panorama.Majority, header)
 		context := d.buildChangeContext(panorama, header, standings)
+		for index, isActive := range context.Active {
+			context.Active[index] = isActive && isLive(chain.ValidatorIndex(index))
+		}
 		if d.Start.Rules < chain.RulesVersion3 {
 			for _, standing := range standings {
 				context.Suspended = append(context.Suspended, standing.Suspension > 0)

@@ -51,7 +51,7 @@ func (c removalCase) endEpoch(t *testing.T) (isProposed bool, standings []chain.
 	panorama, err := graph.Resolve(builder.Build(draft).Citations)
 	testutil.RequireNoError(t, err)
 	block := &chain.Block{Rules: c.rules, Height: 1, Round: 16, Time: testkit.StartTime}
-	graph.AddChanges(panorama, block, []*membership.Change{removal})
+	graph.AddChanges(panorama, block, []*membership.Change{removal}, func(chain.ValidatorIndex) bool { return true })
 	isProposed, block.Changes = len(block.Changes) != 0, removal.Append(nil)
 	if _, err := graph.SetEraEnd(panorama, block, false); err != nil {
 		return isProposed, nil

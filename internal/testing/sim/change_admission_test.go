@@ -217,9 +217,10 @@ func TestNewSetFetchesTheLastBlocksFromARemovedValidator(t *testing.T) {
 		for _, snapshotInterval := range []chain.Height{4, 1024} {
 			scenario := newGovernedScenario(validatorCount)
 			scenario.Nodes[0].Weight, scenario.Parameters.SnapshotInterval = 20, snapshotInterval
-			scenario.Faults = []Fault{{Kind: FaultPartition, Nodes: []int{0}, Start: 5 * time.Second, Duration: 20 * time.Second}}
+			scenario.MinDuration = 25 * time.Second
 			scenario.script = func(r *run) {
 				r.runAt(5050*time.Millisecond, func() { r.nodes[0].submitChange(r.buildRemoval(0)) })
+				r.runWhen(r.hasProposedChange, func() { r.addFault(Fault{Kind: FaultPartition, Nodes: []int{0}, Duration: 20 * time.Second}) })
 				r.runAt(24*time.Second, func() {
 					if height := r.nodes[1].store.GetLastCommit().Height; r.latest.Epoch != 1 || height+1 >= r.latest.FirstHeight {
 						t.Errorf("validator 1 has height %d, expected less than the last of epoch 0 in epoch %d", height, r.latest.Epoch)
@@ -302,6 +303,56 @@ func checkChangeFromAStall(t *testing.T, seed uint64, lead time.Duration) {
 	}
 	if requireFault(t, runChecked(t, scenario), FaultKill); status.State != replica.StateVoting || epoch != 0 {
 		t.Errorf("validator 1 is %s in epoch %d, expected voting in epoch 0", status.State, epoch)
+	}
+}
+
+// In each case, five validators run after the stall, one of which the pending change would remove.
+func TestChangeCountsNoValidatorThatHasFailedBeforeOrInAStall(t *testing.T) {
+	t.Parallel()
+	const stallTime, returnTime, checkTime = 8 * time.Second, 16 * time.Second, 27 * time.Second
+	buildFault := func(kind FaultKind, start, end time.Duration, nodes ...int) Fault {
+		return Fault{Kind: kind, Nodes: nodes, Start: start, Duration: end - start}
+	}
+	for name, test := range map[string]struct {
+		faults         []Fault
+		submissionTime time.Duration
+	}{
+		"a paused validator ends the stall": {
+			[]Fault{buildFault(FaultPause, stallTime, returnTime, 4), buildFault(FaultKill, stallTime, checkTime+time.Second, 5, 6)}, 14 * time.Second,
+		},
+		"validators fail in the stall": {
+			[]Fault{buildFault(FaultKill, stallTime, returnTime, 2, 3, 4), buildFault(FaultKill, 12*time.Second, checkTime+time.Second, 5, 6)}, 14 * time.Second,
+		},
+		"the change has waited for the returning validator": {
+			[]Fault{
+				buildFault(FaultPause, 3*time.Second, returnTime, 4), buildFault(FaultKill, 3*time.Second, checkTime+time.Second, 5),
+				buildFault(FaultKill, stallTime, checkTime+time.Second, 6),
+			}, 3 * time.Second,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(4) {
+				scenario := newGovernedScenario(7)
+				scenario.Seed, scenario.Faults, scenario.Parameters.EraRounds, scenario.StopsAtHeal = seed, test.faults, 256, true
+				scenario.script = func(r *run) {
+					r.runAt(test.submissionTime, func() {
+						if cause := r.nodes[0].submitChange(r.buildRemoval(0)); cause != "" {
+							t.Errorf("seed %d: the cause is %q, expected none", seed, cause)
+						}
+					})
+					r.runAt(checkTime, func() {
+						if state := r.nodes[1].getStatus().State; state != replica.StateVoting || r.latest.Epoch != 0 {
+							t.Errorf("seed %d: validator 1 is %s in epoch %d, expected voting in epoch 0", seed, state, r.latest.Epoch)
+						}
+					})
+				}
+				result := runChecked(t, scenario)
+				for _, fault := range test.faults {
+					requireFault(t, result, fault.Kind)
+				}
+			}
+		})
 	}
 }
 
