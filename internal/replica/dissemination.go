@@ -23,6 +23,10 @@ var (
 const (
 	// Below minRepairedBytes, two whole copies are faster than shards.
 	minRepairedBytes = 56 << 10
+	// Between distant validators a request costs a round trip, each second of which adds repairedBytesPerSecond to that limit.
+	repairedBytesPerSecond = 1 << 20
+	// The failure rate of repairedRedundancy is at most failureRatePerMargin times the quorum's margin.
+	failureRatePerMargin = 2
 	// prunedShardRounds is the age in rounds at which an incomplete broadcast is dropped.
 	prunedShardRounds = 4
 	// maxRoundLead is the number of rounds by which a relayed shard or an awaited payload may be ahead. A leader has turns in any number of later rounds.
@@ -62,10 +66,10 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 	r.markMilestone(MilestoneProposed, proposal.GetLeaderRound(), len(encoded))
 	r.payloads.drain.recordBroadcast(r.now, len(encoded))
 	key, redundancy := r.buildBroadcastKey(r.self, proposal), usualRedundancy
-	if !r.hasQuorumMargin() {
-		redundancy = bareQuorumRedundancy
-	} else if r.isRepairable(key) && r.selectRoundLane() == transport.LaneDatagram {
+	if r.isRepairable(key) && r.selectRoundLane() == transport.LaneDatagram {
 		redundancy = r.selectRedundancy(len(encoded))
+	} else if !r.hasQuorumMargin() {
+		redundancy = bareQuorumRedundancy
 	}
 	nextLeader, hasNextLeader := r.core.FindLeader()
 	r.broadcastMessage(key, encoded, redundancy, nextLeader, hasNextLeader, r.core.IsRelayCandidate)
@@ -73,10 +77,16 @@ func (r *Replica) broadcastProposal(proposal *wire.Proposal) {
 
 // selectRedundancy applies to a proposal of size bytes in an ordinary round.
 func (r *Replica) selectRedundancy(size int) broadcast.Redundancy {
-	if size >= minRepairedBytes && r.isRepairable(broadcast.Key{}) && r.distances.path.RoundTrip == 0 {
-		return repairedRedundancy
+	minBytes := minRepairedBytes + int(r.distances.path.RoundTrip.Seconds()*repairedBytesPerSecond)
+	if size < minBytes || !r.isRepairable(broadcast.Key{}) {
+		return usualRedundancy
 	}
-	return usualRedundancy
+	redundancy := repairedRedundancy
+	redundancy.MaxFailureRate = min(redundancy.MaxFailureRate, failureRatePerMargin*max(r.computeQuorumMargin(), minDatagramMargin))
+	if r.distances.path.RoundTrip != 0 {
+		redundancy.ObservedLossRate = r.relayScores.GetLossRate()
+	}
+	return redundancy
 }
 
 // isReceiver omits a lagging validator from the broadcast of a part. Its link may be narrower than the chain,

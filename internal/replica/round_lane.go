@@ -13,6 +13,9 @@ const (
 	// A timeout stops the datagrams for datagramPause, unless minProvenUnitCount own units have taken them since the last one.
 	datagramPause      = 400 * time.Millisecond
 	minProvenUnitCount = 4
+	// minDatagramMargin is the least result of computeQuorumMargin for datagrams. An overload makes some validators
+	// lag, so a higher one would select the more expensive lane and code when the processors are saturated.
+	minDatagramMargin = 1.0 / 24
 )
 
 // laneState detects the loss of datagrams. After rounds in which they worked, a timeout usually has a bad leader
@@ -39,10 +42,19 @@ func (r *Replica) recordOwnUnit() {
 // selectRoundLane returns the lane for a shard, a forward or the first copy of a unit. The loss of one of them
 // costs nothing while the quorum has a margin. A failed attempt and repeated timeouts show that this may not hold.
 func (r *Replica) selectRoundLane() transport.Lane {
-	if r.validators.Len() < minDatagramValidators || r.now < r.lane.pausedUntil || r.core.GetStatus().Attempt > 0 || !r.hasQuorumMargin() {
+	if r.validators.Len() < minDatagramValidators || r.now < r.lane.pausedUntil || r.core.GetStatus().Attempt > 0 || r.computeQuorumMargin() < minDatagramMargin {
 		return transport.LaneLive
 	}
 	return transport.LaneDatagram
+}
+
+// computeQuorumMargin returns the fraction of the active weight that a quorum does not need.
+func (r *Replica) computeQuorumMargin() float64 {
+	if r.core == nil {
+		return 0
+	}
+	quorumWeight := 2*r.validators.TotalWeight/3 + 1
+	return 1 - float64(quorumWeight)/float64(max(quorumWeight, r.core.GetStatus().ActiveWeight))
 }
 
 // sendRoundMessage sends one of the messages that selectRoundLane describes.

@@ -79,7 +79,7 @@ func (r *Replica) requestShards() {
 		}
 		target.requestAt = r.now + r.getRepairDelay()
 		r.deadline = min(r.deadline, target.requestAt)
-		relays := r.assembler.SelectRepairRelays(target.key, r.self, target.attemptCount)
+		relays := r.assembler.SelectRepairRelays(target.key, r.self, target.attemptCount, r.distances.topology[r.self])
 		if len(relays) > maxRepairedShards {
 			continue
 		}

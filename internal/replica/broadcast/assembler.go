@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -136,7 +137,8 @@ func (a *Assembler) Add(shard *Shard, sender chain.ValidatorIndex) (Result, erro
 
 // SelectRepairRelays returns one relay for each shard that receiver needs to decode the broadcast of key.
 // Each attempt selects relays of another group than the receiver's own, as far as there are such groups.
-func (a *Assembler) SelectRepairRelays(key Key, receiver chain.ValidatorIndex, attempt int) (relays []chain.ValidatorIndex) {
+// It starts with the nearest by the receiver's distances, which may be nil.
+func (a *Assembler) SelectRepairRelays(key Key, receiver chain.ValidatorIndex, attempt int, distances Distances) (relays []chain.ValidatorIndex) {
 	position := slices.IndexFunc(a.assemblies[key.Leader], func(candidate *assembly) bool {
 		return candidate.key == key && candidate.state == stateCollecting
 	})
@@ -148,12 +150,26 @@ func (a *Assembler) SelectRepairRelays(key Key, receiver chain.ValidatorIndex, a
 	for offset := 0; offset < shard.TotalShards && len(relays) < neededCount; offset++ {
 		// The receivers of one relay spread their requests over the missing indexes and the other groups.
 		index := (int(receiver) + attempt + offset) % shard.TotalShards
-		groupOffset := 1 + (int(receiver)/shard.TotalShards+attempt)%max(1, shard.GroupCount-1)
-		relay := shard.getGroupRelay(index, (shard.getGroup(index, receiver)+groupOffset)%shard.GroupCount)
-		if target.verifiedIndexes&(1<<index) == 0 && relay != receiver {
-			relays = append(relays, relay)
+		if target.verifiedIndexes&(1<<index) != 0 {
+			continue
+		}
+		if others := shard.listOtherRelays(index, receiver, distances); others[attempt%len(others)] != receiver {
+			relays = append(relays, others[attempt%len(others)])
 		}
 	}
+	return relays
+}
+
+// listOtherRelays returns the relays of index that do not serve receiver, nearest first, or the only relay of index.
+func (s *Shard) listOtherRelays(index int, receiver chain.ValidatorIndex, distances Distances) []chain.ValidatorIndex {
+	relays := make([]chain.ValidatorIndex, max(1, s.GroupCount-1))
+	for position := range relays {
+		groupOffset := 1 + (int(receiver)/s.TotalShards+position)%len(relays)
+		relays[position] = s.getGroupRelay(index, (s.getGroup(index, receiver)+groupOffset)%s.GroupCount)
+	}
+	slices.SortStableFunc(relays, func(first, second chain.ValidatorIndex) int {
+		return cmp.Compare(max(distances.getDistance(first), int(maxLocalDistance)), max(distances.getDistance(second), int(maxLocalDistance)))
+	})
 	return relays
 }
 

@@ -32,7 +32,7 @@ func TestRepairRelaysAreOfOtherGroupsAndCompleteTheBroadcast(t *testing.T) {
 		var relays []chain.ValidatorIndex
 		for attempt := range 2 {
 			failedRelays = append(failedRelays, relays...)
-			relays = assembler.SelectRepairRelays(testKey, receiver, attempt)
+			relays = assembler.SelectRepairRelays(testKey, receiver, attempt, nil)
 			hasFailed := func(relay chain.ValidatorIndex) bool { return slices.Contains(failedRelays, relay) }
 			if len(relays) != dataShards-receivedCount || slices.ContainsFunc(relays, hasFailed) {
 				t.Fatalf("receiver %d, attempt %d: relays %v, expected %d that are not in %v", receiver, attempt, relays, dataShards-receivedCount, failedRelays)
@@ -44,8 +44,32 @@ func TestRepairRelaysAreOfOtherGroupsAndCompleteTheBroadcast(t *testing.T) {
 			result, err = assembler.Add(shards[int(relay-1)%totalShards], relay)
 			testutil.RequireNoError(t, err)
 		}
-		if remaining := assembler.SelectRepairRelays(testKey, receiver, 0); !bytes.Equal(result.Data, data) || len(remaining) != 0 {
+		if remaining := assembler.SelectRepairRelays(testKey, receiver, 0, nil); !bytes.Equal(result.Data, data) || len(remaining) != 0 {
 			t.Fatalf("receiver %d has decoded %d bytes and still needs %v, expected %d bytes and no relay", receiver, len(result.Data), remaining, len(data))
+		}
+	}
+}
+
+func TestRepairStartsWithTheNearestRelay(t *testing.T) {
+	const totalShards, groupCount, missingIndex, receiver = 2, 4, 1, chain.ValidatorIndex(50)
+	f := newFixture(t)
+	shard, err := DecodeShard(f.network, f.encodeForGroups(testKey, makeData(1000, 1), totalShards, totalShards, groupCount)[0])
+	testutil.RequireNoError(t, err)
+	assembler := NewAssembler(f.network, f)
+	_, err = assembler.Add(shard, shard.GetRelay(0, receiver))
+	testutil.RequireNoError(t, err)
+	// The relays of higher groups are nearer.
+	distances := make(Distances, f.network.Validators.Len())
+	var expectedRelays []chain.ValidatorIndex
+	for group := groupCount - 1; group >= 0; group-- {
+		relay := shard.getGroupRelay(missingIndex, group)
+		if distances[relay] = byte(100 - 10*group); relay != shard.GetRelay(missingIndex, receiver) {
+			expectedRelays = append(expectedRelays, relay)
+		}
+	}
+	for attempt := range expectedRelays {
+		if relays := assembler.SelectRepairRelays(testKey, receiver, attempt, distances); !slices.Equal(relays, expectedRelays[attempt:attempt+1]) {
+			t.Errorf("attempt %d selects %v, expected relay %d", attempt, relays, expectedRelays[attempt])
 		}
 	}
 }

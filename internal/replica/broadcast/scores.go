@@ -17,7 +17,7 @@ const (
 	scoreHalfLife = 2 * time.Minute
 	// scoreSmoothing is the inverse of the weight of one lag in a score.
 	scoreSmoothing = 4
-	// usualLagSmoothing is the same for one broadcast in RelayScores.GetUsualLag.
+	// usualLagSmoothing is the same for one broadcast in RelayScores.GetUsualLag and RelayScores.GetLossRate.
 	usualLagSmoothing = 8
 	// maxAwaitedShards bounds RelayScores.awaited.
 	maxAwaitedShards = 16 * MaxShards
@@ -32,6 +32,8 @@ type RelayScores struct {
 	nextDecayTime time.Duration
 	// usualLag is the moving average of each broadcast's median lag, which a minority of its relays cannot raise.
 	usualLag time.Duration
+	// lossRate is the moving average of the fraction of each broadcast's shards that did not arrive.
+	lossRate float64
 	// awaited is in ascending order of firstShardTime.
 	awaited []awaitedShard
 }
@@ -56,7 +58,9 @@ func (s *RelayScores) AwaitShards(now time.Duration, shard *Shard) {
 		return
 	}
 	for index := range shard.TotalShards {
-		s.awaited = append(s.awaited, awaitedShard{shard.Key, shard.GetRelay(index, s.self), now, missingShardLag})
+		if relay := shard.GetRelay(index, s.self); relay != s.self {
+			s.awaited = append(s.awaited, awaitedShard{shard.Key, relay, now, missingShardLag})
+		}
 	}
 }
 
@@ -72,6 +76,9 @@ func (s *RelayScores) RecordShard(now time.Duration, key Key, relay chain.Valida
 // GetUsualLag returns the time by which the median shard of recent broadcasts has followed the first.
 func (s *RelayScores) GetUsualLag() time.Duration { return s.usualLag }
 
+// GetLossRate returns the fraction of the shards of recent broadcasts that did not arrive.
+func (s *RelayScores) GetLossRate() float64 { return s.lossRate }
+
 func (s *RelayScores) updateScores(now time.Duration) {
 	for len(s.awaited) > 0 && now >= s.awaited[0].firstShardTime+missingShardLag {
 		var lags []time.Duration
@@ -83,6 +90,8 @@ func (s *RelayScores) updateScores(now time.Duration) {
 		// A hostile leader can withhold most shards, and two lags have no median.
 		if slices.Sort(lags); len(lags) > 2 && lags[len(lags)/2] < missingShardLag {
 			s.usualLag += (lags[len(lags)/2] - s.usualLag) / usualLagSmoothing
+			arrivedCount, _ := slices.BinarySearch(lags, missingShardLag)
+			s.lossRate += (1 - float64(arrivedCount)/float64(len(lags)) - s.lossRate) / usualLagSmoothing
 		}
 	}
 	if now >= s.nextDecayTime {

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -53,6 +54,26 @@ func TestUsualLagFollowsTheMedianShard(t *testing.T) {
 		}
 		if lag := scores.GetUsualLag(); (lag - expected).Abs() > time.Millisecond {
 			t.Errorf("%s: the usual lag is %s, expected %s", name, lag, expected)
+		}
+	}
+}
+
+func TestLossRateCountsOnlyTheShardsOfOtherRelays(t *testing.T) {
+	const totalShards = 5
+	f := newFixture(t)
+	shard, err := DecodeShard(f.network, f.encodeData(testKey, makeData(100, 1), 4, totalShards)[0])
+	testutil.RequireNoError(t, err)
+	// The shard with index 0 never arrives.
+	for receiver, expectedRate := range map[chain.ValidatorIndex]float64{50: 1.0 / totalShards, shard.GetRelay(0, 50): 0} {
+		scores := NewRelayScores(receiver, len(f.signers))
+		for now := time.Duration(0); now < time.Minute; now += time.Second {
+			scores.AwaitShards(now, shard)
+			for index := 1; index < totalShards; index++ {
+				scores.RecordShard(now, testKey, shard.GetRelay(index, receiver))
+			}
+		}
+		if rate := scores.GetLossRate(); math.Abs(rate-expectedRate) > 0.001 {
+			t.Errorf("receiver %d: the loss rate is %.3f, expected %.3f", receiver, rate, expectedRate)
 		}
 	}
 }

@@ -17,6 +17,8 @@ const (
 	maxDatagramCount = 16
 	// relayLossRate is the share of withholding relays for which a shape is chosen.
 	relayLossRate = 0.135
+	// maxObservedFailureRate applies to Redundancy.ObservedLossRate.
+	maxObservedFailureRate = 0.05
 	// receiverCostFactor weighs a receiver's work against a relay's, because all validators of a machine receive at once.
 	receiverCostFactor = 5
 	// minCandidateCount is the fewest relays among which losses can be treated as independent.
@@ -67,6 +69,13 @@ type Redundancy struct {
 	MaxFailureRate float64
 	// MinSpareShards is the least difference between Shape.TotalShards and Shape.DataShards.
 	MinSpareShards int
+	// At ObservedLossRate, or at relayLossRate if that is less, the code also fails for at most maxObservedFailureRate of the receivers.
+	ObservedLossRate float64
+}
+
+func (r Redundancy) countSpareShards(totalShards int) int {
+	return max(r.MinSpareShards, countLostShards(totalShards, relayLossRate, r.MaxFailureRate),
+		countLostShards(totalShards, min(r.ObservedLossRate, relayLossRate), maxObservedFailureRate))
 }
 
 // ChooseShape returns the shape that spreads size bytes soonest among those with redundancy. It returns false
@@ -79,7 +88,7 @@ func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, 
 	bestCost := math.MaxInt
 	maxRelayCount := min(candidateCount, MaxRelays)
 	for totalShards := 1; totalShards <= min(maxRelayCount, MaxShards); totalShards++ {
-		dataShards := totalShards - max(countLostShards(totalShards, redundancy.MaxFailureRate), redundancy.MinSpareShards)
+		dataShards := totalShards - redundancy.countSpareShards(totalShards)
 		for groupCount := 1; dataShards > 0 && groupCount*totalShards <= maxRelayCount; groupCount++ {
 			// The leader, a relay and a receiver handle their messages one after the other.
 			messageCount := groupCount*totalShards + receiverCount/groupCount + receiverCostFactor*totalShards
@@ -98,10 +107,10 @@ func ChooseShape(size, receiverCount, candidateCount, uplinkBytesPerSecond int, 
 }
 
 // countLostShards returns the smallest count that the losses among totalShards exceed with a probability of at most maxFailureRate.
-func countLostShards(totalShards int, maxFailureRate float64) (lostCount int) {
-	probability := math.Pow(1-relayLossRate, float64(totalShards))
+func countLostShards(totalShards int, lossRate, maxFailureRate float64) (lostCount int) {
+	probability := math.Pow(1-lossRate, float64(totalShards))
 	for tail := 1 - probability; tail > maxFailureRate; tail -= probability {
-		probability *= float64(totalShards-lostCount) / float64(lostCount+1) * relayLossRate / (1 - relayLossRate)
+		probability *= float64(totalShards-lostCount) / float64(lostCount+1) * lossRate / (1 - lossRate)
 		lostCount++
 	}
 	return lostCount

@@ -45,7 +45,7 @@ func TestShardsOfABlockFitInDatagrams(t *testing.T) {
 
 func TestAHighFailureRateLeavesTheRequiredSpareShard(t *testing.T) {
 	for size := 20 << 10; size <= 400<<10; size += 10 << 10 {
-		if shape, _ := ChooseShape(size, 280, 200, 60<<20, Redundancy{0.35, 1}, Path{}); shape.TotalShards != shape.DataShards+1 {
+		if shape, _ := ChooseShape(size, 280, 200, 60<<20, Redundancy{MaxFailureRate: 0.35, MinSpareShards: 1}, Path{}); shape.TotalShards != shape.DataShards+1 {
 			t.Errorf("%d bytes have the shape %+v, expected one spare shard", size, shape)
 		}
 	}
@@ -66,6 +66,16 @@ func TestSlowStartDoublesTheWindow(t *testing.T) {
 	for size, expectedCount := range map[int]int{1: 0, 10: 0, 11: 1, 30: 1, 31: 2, 70: 2, 71: 3} {
 		if count := CountExtraRoundTrips(size, 10); count != expectedCount {
 			t.Errorf("%d bytes take %d extra round trips at a window of 10, expected %d", size, count, expectedCount)
+		}
+	}
+}
+
+func TestSpareShardsFollowTheObservedLossRateUpToALimit(t *testing.T) {
+	const totalShards = 7
+	for lossRate, expectedCount := range map[float64]int{0: 1, 0.03: 1, 0.1: 2, 1: 3} {
+		redundancy := Redundancy{MaxFailureRate: 0.35, MinSpareShards: 1, ObservedLossRate: lossRate}
+		if count := redundancy.countSpareShards(totalShards); count != expectedCount {
+			t.Errorf("%d of %d shards are spare at a loss rate of %g, expected %d", count, totalShards, lossRate, expectedCount)
 		}
 	}
 }

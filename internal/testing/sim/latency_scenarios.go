@@ -49,6 +49,10 @@ var latencyScenarios = map[string]func(*scenarioBuilder){
 		b.assignSites([][]int{{}, {60}, {70, 110}, {80, 100, 110}})
 		b.addHostileMix()
 	},
+	"three-sites": func(b *scenarioBuilder) {
+		b.assignSites([][]int{{}, {20}, {70, 55}})
+		b.addHostileMix()
+	},
 	"worldwide": (*scenarioBuilder).addWorldwideMix,
 	"worldwide-mtu-1500": func(b *scenarioBuilder) {
 		b.addWorldwideMix()

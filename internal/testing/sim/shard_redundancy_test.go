@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func TestLargeProposalsKeepOneSpareShard(t *testing.T) {
+	testutil.RequireLongTests(t)
+	const validatorCount, rate, duration, minLargeBytes = 72, 20000, 2 * time.Second, 128 << 10
+	for name, configure := range map[string]func(*scenarioBuilder){
+		"three sites":       func(b *scenarioBuilder) { b.assignSites([][]int{{}, {20}, {70, 55}}) },
+		"a fifth is paused": func(b *scenarioBuilder) { b.addFault(FaultPause, 63, -measurementStart/2, time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			builder := newScenarioBuilder(1, validatorCount, duration)
+			configure(builder)
+			var largeCount, thinCount, datagramCount int
+			builder.script = func(r *run) {
+				r.dropsDatagram = func(*node, *node) bool {
+					if r.now >= measurementStart {
+						datagramCount++
+					}
+					return false
+				}
+				r.dropsMessage = func(_, _ *node, message []byte) bool {
+					if message[0] != wire.KindShard || r.now < measurementStart {
+						return false
+					}
+					if shard, err := broadcast.DecodeShard(r.network, message); err == nil && shard.DataLength >= minLargeBytes {
+						if largeCount++; shard.TotalShards == shard.DataShards+1 {
+							thinCount++
+						}
+					}
+					return false
+				}
+			}
+			if result := MeasureLatency(builder.Scenario, rate, duration, Options{}); result.Violation != nil {
+				t.Fatal(result.Violation)
+			}
+			if largeCount < 1000 || 2*thinCount < largeCount || datagramCount < largeCount {
+				t.Errorf("%d shards of large proposals, %d of codes with one spare shard, and %d datagrams; expected at least 1000, half of them, and as many",
+					largeCount, thinCount, datagramCount)
+			}
+		})
+	}
+}
+
+func TestLostDatagramsLeaveShortGapsWithASmallMargin(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	const validatorCount, duration, maxGap = 64, 3 * time.Second, 2 * time.Second
+	for _, lossInterval := range []int{1, 7, 30} {
+		builder := newScenarioBuilder(1, validatorCount, duration)
+		builder.addFault(FaultPause, 85, -measurementStart/2, time.Minute)
+		count, lostCount := 0, 0
+		builder.script = func(r *run) {
+			r.dropsDatagram = func(*node, *node) bool {
+				if count++; r.now < measurementStart || count%lossInterval != 0 {
+					return false
+				}
+				lostCount++
+				return true
+			}
+		}
+		result := MeasureLatency(builder.Scenario, 100, duration, Options{})
+		t.Logf("one in %d: lost %d datagrams, height %d, longest gap %s", lossInterval, lostCount, result.Height, result.LongestGap)
+		if result.Violation != nil || lostCount < 20 || result.LongestGap > maxGap {
+			t.Errorf("one in %d: violation %v, and the longest gap is %s with %d lost datagrams, expected at most %s with at least 20",
+				lossInterval, result.Violation, result.LongestGap, lostCount, maxGap)
+		}
+	}
+}
