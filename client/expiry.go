@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
@@ -52,9 +55,17 @@ func (s *submitter) resolveExpiryClaims(key expiryClaimKey) {
 	transfers := convert.EncodeList(attempts, func(claiming **attempt) *Transfer { return &(*claiming).submission.transfer })
 	absences, err := s.client.fetchAbsences(ctx, key.claimant, transfers, key.threshold)
 	results := make([]Result, 0, len(attempts))
+	var invalidIndexes []int
+	if err == nil {
+		invalidIndexes = s.client.findInvalidSignatures(transfers)
+	}
 	for index := 0; index < len(attempts) && err == nil; index++ {
-		var result Result
-		if result, err = s.client.verifyAbsence(ctx, key, transfers[index], absences[index]); err == nil {
+		// A transfer with an invalid signature may be paid on another chain, so the caller must not sign it again.
+		result := buildResult(StatusRefused, ReasonInvalidSignature, key.claimant)
+		if !slices.Contains(invalidIndexes, index) {
+			result, err = s.client.verifyAbsence(ctx, key, transfers[index], absences[index])
+		}
+		if err == nil {
 			results = append(results, result)
 		}
 	}
@@ -91,11 +102,18 @@ func (c *Client) fetchAbsences(ctx context.Context, target *node, transfers []*T
 	return proofs, markMalformed(err)
 }
 
+// findInvalidSignatures checks transfers as one batch, and returns the indexes of those that their senders have not signed for this chain.
+func (c *Client) findInvalidSignatures(transfers []*Transfer) []int {
+	groups := make([][]chain.SignatureCheck, len(transfers))
+	for index, signed := range transfers {
+		groups[index] = []chain.SignatureCheck{(*transfer.Transfer)(signed).GetSignatureCheck(signed.ComputeID(c.network.ChainID))}
+	}
+	return sigverify.FindInvalid(c.verifier, groups)
+}
+
+// verifyAbsence requires that the signature of expired is valid.
 func (c *Client) verifyAbsence(ctx context.Context, key expiryClaimKey, expired *Transfer, received api.ExpiryProof) (Result, error) {
-	if !c.hasValidSignature(expired, expired.ComputeID(c.network.ChainID)) {
-		// The transfer may be paid on another chain, so the caller must not sign it again.
-		return buildResult(StatusRefused, ReasonInvalidSignature, key.claimant), nil
-	} else if received.Absence == nil {
+	if received.Absence == nil {
 		return Result{}, markMalformed(errOrdered)
 	}
 	proved, err := c.proveCommit(ctx, received.Height, key.threshold, key.claimant)

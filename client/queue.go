@@ -83,7 +83,14 @@ func (s *submitter) serveQueues() {
 	defer s.unlockAndDeliverResults()
 	s.sendHedges(time.Now())
 	s.startRetries(time.Now())
-	if s.hasQueueTimer = s.stats.InFlightCount > 0; s.hasQueueTimer {
+	if s.hasQueueTimer = false; s.stats.InFlightCount > 0 || s.capacity.waiters.Len() > 0 {
+		s.startQueueTimer()
+	}
+}
+
+func (s *submitter) startQueueTimer() {
+	if !s.hasQueueTimer {
+		s.hasQueueTimer = true
 		time.AfterFunc(queueInterval, s.serveQueues)
 	}
 }

@@ -64,7 +64,7 @@ func (w *Wallet) SendStoredPayment(ctx context.Context, store PaymentStore, paym
 		}
 	}
 	next := PaymentRecord{ChainID: w.client.network.ChainID, Threshold: max(threshold, stored.Threshold)}
-	if next.Transfer, err = w.signPayment(ctx, payment, options.subtractTimeSince(start)); err != nil {
+	if next.Transfer, err = w.signPayment(ctx, payment, options.subtractTimeSince(start), true); err != nil {
 		return Result{}, err
 	}
 	if stored, err = store.CompareAndSwap(ctx, stored, next); err != nil {

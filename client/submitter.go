@@ -47,6 +47,8 @@ type submission struct {
 	suspect *node
 }
 
+func (s *submission) getStartTime() time.Time { return s.deadline.Add(-s.timeout) }
+
 // attempt is one copy of a transfer at one node.
 type attempt struct {
 	submission *submission
@@ -84,6 +86,7 @@ type submitter struct {
 	backlog, expiredBacklog backlogQueue
 	hedges, retries         pacedQueue
 	hasQueueTimer           bool
+	capacity                capacityQueue
 	// archive is the last node that had a result which another node had pruned, or nil.
 	archive *node
 	// progressAt is the time of the last terminal result, and stallHedgeAt that of the last hedge without a suspected node.
@@ -118,7 +121,9 @@ func newSubmitter(client *Client, config Config) *submitter {
 
 // unlockAndDeliverResults sends what the nodes have space for, releases the mutex and then delivers the results that were decided under it.
 func (s *submitter) unlockAndDeliverResults() {
-	s.sendBacklog(time.Now())
+	now := time.Now()
+	s.sendBacklog(now)
+	s.grantCapacity(now)
 	completions := s.completions
 	s.completions = nil
 	s.mutex.Unlock()
@@ -154,6 +159,7 @@ func (s *submitter) startSubmissions(ctx context.Context, submissions ...*submis
 func (s *submitter) startSubmission(started *submission, now time.Time) {
 	s.stats.InFlightCount++
 	s.lastSequence++
+	s.capacity.useGrant()
 	s.hedges.tokens += hedgeRatio
 	started.sequence, started.wasExpired = s.lastSequence, s.isExpired(started, now)
 	started.wasExpiring = started.wasExpired || s.isExpiring(started)
@@ -161,10 +167,7 @@ func (s *submitter) startSubmission(started *submission, now time.Time) {
 	s.joinRoute(started, now)
 	s.moveToBacklog(started)
 	s.sendBacklog(now)
-	if !s.hasQueueTimer {
-		s.hasQueueTimer = true
-		time.AfterFunc(queueInterval, s.serveQueues)
-	}
+	s.startQueueTimer()
 }
 
 // sendCopy sends a copy unless target already has one.

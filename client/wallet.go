@@ -88,15 +88,16 @@ func (w *Wallet) Send(ctx context.Context, recipient Address, amount uint64, opt
 func (w *Wallet) SignPayment(ctx context.Context, payment Payment) (Transfer, error) {
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
-	return w.signPayment(ctx, payment, SubmitOptions{})
+	return w.signPayment(ctx, payment, SubmitOptions{}, false)
 }
 
 // SendPayment signs a new transfer, and resends it until it is final or expired, within options.Timeout. An error means
 // that nothing was sent. Another call is another payment, so pass the Transfer of a result that is not terminal to Submit.
+// In an overload it first waits unsigned, as in WaitForCapacity, unless ExpiresIn, ScheduledAt or MaxRefusals is set.
 // A caller that must survive a crash uses SendStoredPayment.
 func (w *Wallet) SendPayment(ctx context.Context, payment Payment, options SubmitOptions) (Result, error) {
 	start := time.Now()
-	signed, err := w.signPayment(ctx, payment, options)
+	signed, err := w.signPayment(ctx, payment, options, true)
 	if err != nil {
 		return Result{}, err
 	}
@@ -116,8 +117,9 @@ func (o SubmitOptions) subtractTimeSince(start time.Time) SubmitOptions {
 	return o
 }
 
-func (w *Wallet) signPayment(ctx context.Context, payment Payment, options SubmitOptions) (Transfer, error) {
-	network := w.client.network
+// signPayment waits for the client's capacity if the caller submits the transfer at once.
+func (w *Wallet) signPayment(ctx context.Context, payment Payment, options SubmitOptions, isSubmitted bool) (Transfer, error) {
+	network, start := w.client.network, time.Now()
 	sender, err := w.getAddress()
 	if err := cmp.Or(err, payment.Validate(Parameters(network.Parameters))); err != nil {
 		return Transfer{}, err
@@ -125,6 +127,12 @@ func (w *Wallet) signPayment(ctx context.Context, payment Payment, options Submi
 	reading, err := w.client.readChainClock(ctx, options)
 	if err == nil && options.Threshold <= MaxThreshold {
 		err = w.client.checkThreshold(ctx, options.Threshold)
+	}
+	// Grants would expire during those queries, so the wait follows them.
+	if err == nil && isSubmitted {
+		if err = w.waitUntilSignable(ctx, payment, options.subtractTimeSince(start)); err == nil {
+			reading, err = w.client.readChainClock(ctx, options.subtractTimeSince(start))
+		}
 	}
 	if err != nil {
 		return Transfer{}, err

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// A transfer's lifetime begins at its signature, and an overload can last longer than that. So payments wait unsigned,
+// oldest first, and the backlog holds only what refills the nodes' windows. See journal/decisions/backlog-drain.md.
+const (
+	// The backlog may hold as many transfers as are in flight at the nodes, and at least minBacklogLimit.
+	minBacklogLimit = 256
+	// Signing also pauses while the backlog's oldest transfer has waited for maxBacklogWait, or the expiry window divided by maxWaitDivisor.
+	// It pauses if as many transfers as minBacklogLimit have had no result for that long plus one hedge delay.
+	maxBacklogWait, maxWaitDivisor = 2 * time.Second, 30
+	// A grant counts as a part of the backlog until a submission follows, or for at most grantLifetime.
+	grantLifetime = 100 * time.Millisecond
+	// One caller per minGrantInterval passes in any case, because the open transfers may be waiting for causes of their own.
+	minGrantInterval = time.Second
+)
+
+// ErrNoCapacity is wrapped by the error for a payment that was not signed because earlier ones still wait for the network.
+var ErrNoCapacity = errors.New("the network has no capacity for a further transfer")
+
+// capacityWaiter is a blocked call of WaitForCapacity.
+type capacityWaiter struct {
+	transferCount int
+	granted       chan struct{}
+}
+
+// capacityQueue holds the callers that wait to sign. The submitter's mutex guards the fields that are not atomic.
+type capacityQueue struct {
+	// A caller needs no mutex while grantedCount is below freeCount. That is 0 if others wait.
+	freeCount, grantedCount atomic.Int64
+	waiters                 list.List
+	// resetAt is the last reset of grantedCount, and openAt the last time at which a caller could pass.
+	resetAt, openAt time.Time
+	// lowLoadAt is the last time with fewer than minBacklogLimit transfers in flight.
+	lowLoadAt time.Time
+}
+
+// WaitForCapacity blocks while the network is so overloaded, or has stalled for so long, that a new transfer could expire in
+// this client. The caller should then sign and submit up to transferCount transfers. Calls return in their order. If there
+// is capacity, it returns nil even if ctx has ended. SendPayment and SendStoredPayment call it by themselves.
+func (c *Client) WaitForCapacity(ctx context.Context, transferCount int) error {
+	return c.submitter.waitForCapacity(ctx, max(transferCount, 1), math.MaxInt64)
+}
+
+// waitForCapacity also fails if the client has had no terminal result during stallTimeout of the wait.
+func (s *submitter) waitForCapacity(ctx context.Context, transferCount int, stallTimeout time.Duration) error {
+	queue := &s.capacity
+	if queue.grantedCount.Load() < queue.freeCount.Load() {
+		queue.grantedCount.Add(int64(transferCount))
+		return nil
+	}
+	waiter := &capacityWaiter{transferCount, make(chan struct{})}
+	s.lockForCaller()
+	element := queue.waiters.PushBack(waiter)
+	s.startQueueTimer()
+	s.unlockAndDeliverResults()
+	for remainingTime := stallTimeout; ; {
+		select {
+		case <-waiter.granted:
+			return nil
+		case <-ctx.Done():
+		case <-time.After(remainingTime):
+		}
+		s.lockForCaller()
+		remainingTime = stallTimeout - time.Since(s.progressAt)
+		hasFailed := waiter.transferCount != 0 && (ctx.Err() != nil || remainingTime <= 0)
+		if hasFailed {
+			queue.waiters.Remove(element)
+		}
+		s.unlockAndDeliverResults()
+		if hasFailed {
+			return errors.Join(ErrNoCapacity, context.Cause(ctx))
+		}
+	}
+}
+
+// countFreeCapacity returns the number of further transfers that the client would send soon.
+func (s *submitter) countFreeCapacity(now time.Time) int {
+	maxWait := min(maxBacklogWait, s.client.chainClock.window/maxWaitDivisor)
+	if s.stats.InFlightCount < minBacklogLimit {
+		s.capacity.lowLoadAt = now
+	}
+	isStalled := min(now.Sub(s.progressAt), now.Sub(s.capacity.lowLoadAt)) > maxWait+s.hedging.delay
+	if oldest := s.backlog.findFirst(math.MaxInt64); isStalled || (oldest != nil && now.Sub(oldest.getStartTime()) > maxWait) {
+		return 0
+	}
+	return max(minBacklogLimit, s.stats.InFlightCount-s.countBacklogItems()) - s.backlog.Len()
+}
+
+// grantCapacity ends the oldest waits for which the backlog has space.
+func (s *submitter) grantCapacity(now time.Time) {
+	queue, freeCount := &s.capacity, int64(s.countFreeCapacity(now))
+	if now.Sub(queue.resetAt) >= grantLifetime {
+		queue.resetAt = now
+		queue.grantedCount.Store(0)
+	}
+	if freeCount > 0 {
+		queue.openAt = now
+	}
+	for queue.waiters.Len() > 0 && (queue.grantedCount.Load() < freeCount || now.Sub(queue.openAt) >= minGrantInterval || s.isClosed) {
+		waiter := queue.waiters.Remove(queue.waiters.Front()).(*capacityWaiter)
+		queue.grantedCount.Add(int64(waiter.transferCount))
+		queue.openAt, waiter.transferCount = now, 0
+		close(waiter.granted)
+	}
+	if queue.waiters.Len() > 0 {
+		freeCount = 0
+	}
+	queue.freeCount.Store(freeCount)
+}
+
+// useGrant follows the start of a submission, which need not have had a grant.
+func (q *capacityQueue) useGrant() {
+	if q.grantedCount.Load() > 0 {
+		q.grantedCount.Add(-1)
+	}
+}
+
+// waitUntilSignable applies WaitForCapacity, unless the caller has set the payment's expiry or a limit of refusals.
+func (w *Wallet) waitUntilSignable(ctx context.Context, payment Payment, options SubmitOptions) error {
+	if payment.ExpiresIn != 0 || !payment.ScheduledAt.IsZero() || options.MaxRefusals != 0 {
+		return nil
+	}
+	if options.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, options.Timeout, fmt.Errorf("timeout of %s: %w", options.Timeout, context.DeadlineExceeded))
+		defer cancel()
+	}
+	return w.client.submitter.waitForCapacity(ctx, 1, max(options.Timeout, w.client.chainClock.window+DefaultTimeout))
+}

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+)
+
+// limitThroughput returns a submit function that orders each transfer after delay, and holds at most poolSize.
+func limitThroughput(ledger *rpctest.Chain, poolSize int64, delay time.Duration) submitFunction {
+	var heldCount atomic.Int64
+	return func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+		admitted := *request
+		admitted.Transfers = slices.Clone(request.Transfers[:min(int64(len(request.Transfers)), max(0, poolSize-heldCount.Load()))])
+		heldCount.Add(int64(len(admitted.Transfers)))
+		var refusals []api.Result
+		for index := len(admitted.Transfers); index < len(request.Transfers); index++ {
+			refusals = append(refusals, api.Result{RequestIndex: index, Status: api.StatusRefused, Reason: api.ReasonOverloaded})
+		}
+		if len(refusals) > 0 {
+			deliver(refusals)
+		}
+		time.AfterFunc(delay, func() {
+			heldCount.Add(-int64(len(admitted.Transfers)))
+			ledger.Submit(ctx, &admitted, deliver)
+		})
+	}
+}
+
+// sendPayments starts count calls of SendPayment, one per interval. It returns when each ended, and the
+// number that were not final within 15 s of their signature, half of the lifetime that the default window gives.
+func sendPayments(t *testing.T, client *Client, count int, interval time.Duration) (endTimes []time.Duration, failedCount int) {
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	wallet, start := client.NewWallet(getAccountKey(0)), time.Now()
+	endTimes = make([]time.Duration, count)
+	for index := range count {
+		calls.Go(func() {
+			result, _ := wallet.SendPayment(t.Context(), testPayment, SubmitOptions{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if endTimes[index] = time.Since(start); result.Status != StatusFinal || time.Until(result.Transfer.GetExpiryTime()) < testWindow/2-15*time.Second {
+				failedCount++
+			}
+		})
+		time.Sleep(interval)
+	}
+	calls.Wait()
+	return endTimes, failedCount
+}
+
+func TestBacklogBeyondTheExpiryDrainsAtTheCapacityInOrder(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const paymentCount, capacity = 4000, 50
+		ledger := rpctest.NewChain(t, "test")
+		produceBlocks(t, ledger, time.Second)
+		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: limitThroughput(ledger, capacity, time.Second)})
+		endTimes, failedCount := sendPayments(t, client, paymentCount, time.Second/200)
+		if failedCount != 0 {
+			t.Fatalf("%d of %d payments were not final soon after their signature", failedCount, paymentCount)
+		}
+		// Calls that pass together sign in any order.
+		const tolerance = minBacklogLimit*time.Second/capacity + 3*time.Second
+		for index, endTime := range endTimes {
+			if ideal := time.Duration(index) * time.Second / capacity; endTime < ideal-tolerance || endTime > ideal*11/10+tolerance {
+				t.Fatalf("payment %d ended at %s, expected about %s", index, endTime, ideal)
+			}
+		}
+		expectPaymentCount(t, ledger, paymentCount)
+	})
+}
+
+func TestPaymentsWaitUnsignedInAStall(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const rate, stallSeconds = 500, 10
+		ledger, start := rpctest.NewChain(t, "test"), time.Now()
+		produceBlocks(t, ledger, time.Second)
+		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+			if time.Since(start) < stallSeconds*time.Second {
+				refuseAll(ReasonNoQuorum)(ctx, request, deliver)
+			} else {
+				ledger.Submit(ctx, request, deliver)
+			}
+		}})
+		time.AfterFunc(stallSeconds*time.Second, func() {
+			if signedCount := client.GetStats().InFlightCount; signedCount < minBacklogLimit || signedCount > minBacklogLimit+4*rate {
+				t.Errorf("%d transfers were signed in the stall, expected %d and those of at most 4 s", signedCount, minBacklogLimit)
+			}
+		})
+		if endTimes, failedCount := sendPayments(t, client, stallSeconds*rate, time.Second/rate); failedCount != 0 || slices.Max(endTimes) > (stallSeconds+3)*time.Second {
+			t.Errorf("%d payments are not final and the last ended at %s, expected all final within 3 s of the stall's end", failedCount, slices.Max(endTimes))
+		}
+	})
+}
+
+func TestStuckTransfersBlockNoPayment(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger, stuckSender := rpctest.NewChain(t, "test"), getAccountKey(1).GetPublicKey()
+		produceBlocks(t, ledger, time.Second)
+		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+			if request.Threshold <= DefaultThreshold || request.Transfers[0].Sender != stuckSender {
+				ledger.Submit(ctx, request, deliver)
+			}
+		}})
+		for _, stuck := range signTransfers(ledger, 1, minBacklogLimit) {
+			client.SubmitAsync(stuck, SubmitOptions{Threshold: 90}, func(Result) {})
+		}
+		time.Sleep(10 * time.Second)
+		if endTimes, failedCount := sendPayments(t, client, 100, 0); failedCount != 0 || slices.Max(endTimes) > 100*time.Millisecond {
+			t.Errorf("%d payments are not final and the last ended at %s, expected all final within 100ms", failedCount, slices.Max(endTimes))
+		}
+	})
+}
+
+func TestWaitForCapacityEndsWithItsContextAndItsClient(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		produceBlocks(t, ledger, time.Second)
+		backend := &faultyBackend{Chain: ledger, submit: ignoreAll}
+		client, _ := startClient(t, ledger, Config{}, backend)
+		for _, signed := range signTransfers(ledger, 1, minBacklogLimit) {
+			client.SubmitAsync(signed, SubmitOptions{}, func(Result) {})
+		}
+		time.Sleep(10 * time.Second)
+		expectNoError(t, client.WaitForCapacity(t.Context(), 1))
+		_, err := client.NewWallet(getAccountKey(0)).SendPayment(t.Context(), testPayment, SubmitOptions{Timeout: minGrantInterval / 2})
+		if !errors.Is(err, ErrNoCapacity) || !errors.Is(err, context.DeadlineExceeded) || backend.receivedCount.Load() != minBacklogLimit {
+			t.Errorf("the error is %v after %d transfers, expected ErrNoCapacity and no further transfer", err, backend.receivedCount.Load())
+		}
+		start := time.Now()
+		time.AfterFunc(time.Millisecond, client.Close)
+		if err := client.WaitForCapacity(t.Context(), 1); err != nil || time.Since(start) > time.Millisecond {
+			t.Errorf("the wait ended with %v after %s, expected nil at Close", err, time.Since(start))
+		}
+	})
+}
