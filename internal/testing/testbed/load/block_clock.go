@@ -18,10 +18,8 @@ type blockClock struct{ unixMillis atomic.Int64 }
 // startBlockClock returns once the clock has a time. It follows the chain through source until ctx ends.
 func startBlockClock(ctx context.Context, run *record.Run, source *client.Client) (*blockClock, error) {
 	clock := new(blockClock)
-	for err := clock.updateTime(ctx, source); err != nil; err = clock.updateTime(ctx, source) {
-		if !run.SleepUntil(ctx, run.GetOffset()+blockTimePollInterval) {
-			return nil, fmt.Errorf("read the block time: %w", err)
-		}
+	if err := clock.waitForRecentTime(ctx, run, source); err != nil {
+		return nil, err
 	}
 	go func() {
 		for run.SleepUntil(ctx, run.GetOffset()+blockTimePollInterval) {
@@ -29,6 +27,16 @@ func startBlockClock(ctx context.Context, run *record.Run, source *client.Client
 		}
 	}()
 	return clock, nil
+}
+
+// waitForRecentTime needs no query while source has a recent time, and then succeeds even if ctx has ended.
+func (c *blockClock) waitForRecentTime(ctx context.Context, run *record.Run, source *client.Client) error {
+	for err := c.updateTime(ctx, source); err != nil; err = c.updateTime(ctx, source) {
+		if !run.SleepUntil(ctx, run.GetOffset()+blockTimePollInterval) {
+			return fmt.Errorf("read the block time: %w", err)
+		}
+	}
+	return nil
 }
 
 func (c *blockClock) updateTime(ctx context.Context, source *client.Client) error {

@@ -34,6 +34,13 @@ type generator struct {
 	submit submitFunction
 	// getBlockTime returns a recent certified block time without waiting.
 	getBlockTime func() time.Time
+	// waitForCapacity never blocks by default.
+	waitForCapacity capacityFunction
+	// lifetime ends with the run.
+	lifetime context.Context
+	unsigned unsignedQueue
+	// proofSeconds is the latest block time of a proof of expiry.
+	proofSeconds atomic.Int64
 	pending      sync.WaitGroup
 	// results and firstExpiries are indexed like the workload. An element of results passes from its signer to the callback.
 	results       []record.Submission
@@ -47,7 +54,8 @@ type generator struct {
 func newGenerator(run *record.Run, submit submitFunction, getBlockTime func() time.Time) *generator {
 	return &generator{
 		Run: run, submit: submit, getBlockTime: getBlockTime, reasonCounts: map[string]int{},
-		results: make([]record.Submission, run.Workload.Len()), firstExpiries: make([]atomic.Uint32, run.Workload.Len()),
+		waitForCapacity: func(context.Context, []workload.Submission) error { return nil },
+		results:         make([]record.Submission, run.Workload.Len()), firstExpiries: make([]atomic.Uint32, run.Workload.Len()),
 	}
 }
 
@@ -67,7 +75,7 @@ func (g *generator) startQueues(ctx context.Context) (queues []chan queuedTransf
 		senders.Go(func() {
 			for queued := range queue {
 				if ctx.Err() == nil {
-					g.pending.Add(1)
+					g.recordAttempt(queued.index)
 					g.sendTransfer(queued.index, queued.signed)
 				}
 			}
@@ -81,33 +89,61 @@ func (g *generator) startQueues(ctx context.Context) (queues []chan queuedTransf
 	}
 }
 
-// sendAll signs and submits each submission of clientIndex when it is due.
+// recordAttempt makes the submission at index pending.
+func (g *generator) recordAttempt(index int) {
+	g.pending.Add(1)
+	g.results[index].Index, g.results[index].SendMillis = uint32(index), g.getElapsedMillis(index, g.GetOffset())
+}
+
+// sendAll signs and submits each submission of clientIndex when it is due, or queues it while its client has no capacity.
 func (g *generator) sendAll(ctx context.Context, clientIndex int) {
+	g.lifetime = ctx
 	ctx, cancel := context.WithDeadline(ctx, g.Start.Add(g.Plan.Duration+workload.SendGrace))
 	defer cancel()
 	queues, stopQueues := g.startQueues(ctx)
 	defer stopQueues()
+	endedContext, endContext := context.WithCancel(ctx)
+	endContext()
 	traffic.SendOpenLoop(ctx, g.Start, g.Workload.Len(), g.Workload.GetTime, func(first, end int) {
-		indexes, batch, blockTime := make([]int, 0, end-first), make([]workload.SignedSubmission, 0, end-first), g.getBlockTime()
+		indexes, submissions := make([]int, 0, end-first), make([]workload.Submission, 0, end-first)
 		for index := first; index < end; index++ {
-			submission := g.Workload.GetSubmission(index)
-			if workload.GetClientIndex(submission, g.Plan.ClientCount) != clientIndex {
-				continue
+			if submission := g.Workload.GetSubmission(index); workload.GetClientIndex(submission, g.Plan.ClientCount) == clientIndex {
+				indexes, submissions = append(indexes, index), append(submissions, submission)
 			}
-			original := index
-			if submission.Kind == workload.KindReplay {
-				original = submission.Original
-			}
-			// A replay may be signed before its original.
-			g.firstExpiries[original].CompareAndSwap(0, g.chooseExpiry(submission, blockTime))
-			indexes, batch = append(indexes, index), append(batch, g.buildSubmission(original, submission, g.firstExpiries[original].Load()))
 		}
-		g.Book.SignTransfers(g.Network.ChainID, batch)
+		if g.unsigned.signerCount.Load() > 0 || g.waitForCapacity(endedContext, submissions) != nil {
+			for _, index := range indexes {
+				g.recordAttempt(index)
+			}
+			g.queueUnsigned(indexes...)
+			return
+		}
+		batch := g.signSubmissions(indexes, submissions)
 		for position, index := range indexes {
 			signed := &batch[position].Transfer
 			queues[selectInstance(signed.Sender, len(queues))] <- queuedTransfer{index, signed}
 		}
 	})
+}
+
+// signSubmissions returns the transfers of submissions, which are at indexes of the workload.
+func (g *generator) signSubmissions(indexes []int, submissions []workload.Submission) []workload.SignedSubmission {
+	batch := make([]workload.SignedSubmission, len(indexes))
+	blockTime := time.Unix(max(g.getBlockTime().Unix(), g.proofSeconds.Load()), 0)
+	for position, submission := range submissions {
+		original, expiresAt := indexes[position], g.chooseExpiry(submission, blockTime)
+		if g.results[original].ResignCount == 0 {
+			if submission.Kind == workload.KindReplay {
+				original = submission.Original
+			}
+			// A replay may be signed before its original.
+			g.firstExpiries[original].CompareAndSwap(0, expiresAt)
+			expiresAt = g.firstExpiries[original].Load()
+		}
+		batch[position] = g.buildSubmission(original, submission, expiresAt)
+	}
+	g.Book.SignTransfers(g.Network.ChainID, batch)
+	return batch
 }
 
 func (g *generator) buildSubmission(index int, submission workload.Submission, expiresAt uint32) workload.SignedSubmission {
@@ -126,7 +162,7 @@ func (g *generator) chooseExpiry(submission workload.Submission, blockTime time.
 
 func (g *generator) sendTransfer(index int, signed *transfer.Transfer) {
 	result, kind, now := &g.results[index], g.Workload.GetKind(index), g.GetOffset()
-	result.Index, result.ExpiresAt = uint32(index), uint32(signed.ExpiresAt)
+	result.ExpiresAt = uint32(signed.ExpiresAt)
 	options := client.SubmitOptions{Timeout: max(g.Plan.Duration+g.Plan.Drain-now, time.Millisecond)}
 	if g.Plan.Clients.OnRefusal == scenario.RefusalAbandon {
 		options.MaxRefusals = 1
@@ -136,9 +172,6 @@ func (g *generator) sendTransfer(index int, signed *transfer.Transfer) {
 	}
 	if !kind.MustBeOrdered() {
 		options.Timeout, options.MaxRefusals = min(options.Timeout, irregularTimeout), 1
-	}
-	if result.ResignCount == 0 {
-		result.SendMillis = g.getElapsedMillis(index, now)
 	}
 	g.submit(client.Transfer(*signed), options, func(response client.Result) { g.handleResponse(index, &response) })
 }
@@ -167,16 +200,10 @@ func (g *generator) handleResponse(index int, response *client.Result) {
 	}
 	if (response.Status == client.StatusExpired || isUnsent) && g.Workload.GetKind(index).MustBeOrdered() && result.ResignCount < math.MaxUint8 {
 		result.ResignCount++
-		submission, blockTime := g.Workload.GetSubmission(index), g.getBlockTime()
-		if response.Time.After(blockTime) {
-			blockTime = response.Time
+		for known := g.proofSeconds.Load(); known < response.Time.Unix() && !g.proofSeconds.CompareAndSwap(known, response.Time.Unix()); {
+			known = g.proofSeconds.Load()
 		}
-		// The client's callbacks must not wait for a signature.
-		go func() {
-			batch := []workload.SignedSubmission{g.buildSubmission(index, submission, g.chooseExpiry(submission, blockTime))}
-			g.Book.SignTransfers(g.Network.ChainID, batch)
-			g.sendTransfer(index, &batch[0].Transfer)
-		}()
+		g.queueUnsigned(index)
 		return
 	}
 	defer g.pending.Done()

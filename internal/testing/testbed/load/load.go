@@ -3,6 +3,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
 )
 
 // maxInFlight exceeds the client's default, because one client stands for many
@@ -50,6 +53,11 @@ func Run(ctx context.Context, run *record.Run, clientIndex int, recorder *record
 		wallet.Go(func() error { return sendWalletPayments(walletContext, run, recorder) })
 	}
 	generator := newGenerator(run, submitter.submitTransfer, clock.getTime)
+	if run.Plan.Clients.Entry == scenario.EntryFailover && run.Plan.Clients.OnRefusal == scenario.RefusalRetry {
+		generator.waitForCapacity = func(ctx context.Context, submissions []workload.Submission) error {
+			return cmp.Or(submitter.waitForCapacity(ctx, run.Book, submissions), clock.waitForRecentTime(ctx, run, submitter.timeSource))
+		}
+	}
 	generator.sendAll(runContext, clientIndex)
 	defer context.AfterFunc(runContext, closeSubmitter)()
 	generator.pending.Wait()

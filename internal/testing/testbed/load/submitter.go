@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/record"
 	"github.com/bulrush-network/bulrush/internal/testing/testbed/scenario"
+	"github.com/bulrush-network/bulrush/internal/testing/testbed/workload"
 )
 
 // submitter chooses entry nodes and resends as scenario.Clients.Entry says.
@@ -57,6 +59,23 @@ func newSubmitter(run *record.Run, clientIndex int) (*submitter, error) {
 
 func selectInstance(sender client.Address, instanceCount int) int {
 	return int(sender[0]) % instanceCount
+}
+
+// waitForCapacity requires scenario.EntryFailover.
+func (s *submitter) waitForCapacity(ctx context.Context, book *workload.AddressBook, submissions []workload.Submission) error {
+	counts := make([]int, len(s.clients))
+	for _, submission := range submissions {
+		counts[selectInstance(book.GetAddress(submission.Sender), len(s.clients))]++
+	}
+	for instance, count := range counts {
+		if count == 0 {
+			continue
+		}
+		if err := s.clients[instance].WaitForCapacity(ctx, count); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // submitTransfer is a submitFunction.
