@@ -157,11 +157,12 @@ func (c *checker) findQuorumLoss(after time.Duration) time.Duration {
 // checkResumption measures the time and the rounds from the return of a quorum, at the time at, until the next block is final.
 func (c *checker) checkResumption(interval scenario.Interval, at time.Duration) {
 	nextFault := c.findQuorumLoss(interval.End)
-	recovery := report.Recovery{Cause: string(interval.Fault.Kind), AtSeconds: roundFigure(at.Seconds()), Millis: report.Infinite}
+	recovery := report.Recovery{Cause: string(interval.Fault.Kind), AtSeconds: roundFigure(at.Seconds()), Millis: report.Infinite, FirstResultMillis: report.Infinite}
 	baseline := c.findBaseline(interval, at)
 	if index := slices.IndexFunc(c.progress, func(status record.Status) bool { return status.Height > baseline.Height }); index >= 0 && c.progress[index].At < nextFault {
 		resumed := c.progress[index]
 		recovery.Rounds, recovery.Millis = c.countRounds(baseline, resumed), c.measureFirstResult(at)
+		recovery.FirstResultMillis = c.measureFirstResultAbove(baseline.Height, at)
 		if interval.Fault.Kind != scenario.FaultPartition {
 			recovery.Rounds = c.countRoundsAfterOutage(baseline, resumed)
 		}
@@ -192,7 +193,21 @@ func (c *checker) measureFirstResult(at time.Duration) report.Millis {
 	return first
 }
 
+// measureFirstResultAbove returns the time from at until a client has the result of any transfer in a block above height.
+func (c *checker) measureFirstResultAbove(height chain.Height, at time.Duration) report.Millis {
+	first := report.Infinite
+	for index := range c.submissions {
+		if sent := &c.submissions[index]; sent.Result == record.ResultFinal && chain.Height(sent.Height) > height {
+			if delay := c.Workload.GetTime(index) + sent.GetLatency() - at; delay >= 0 {
+				first = min(first, report.ToMillis(delay))
+			}
+		}
+	}
+	return first
+}
+
 func (c *checker) addRecovery(recovery report.Recovery) {
+	c.report.FirstResultMillis = max(c.report.FirstResultMillis, recovery.FirstResultMillis)
 	c.report.Recoveries = append(c.report.Recoveries, recovery)
 	c.report.RoundsToResume, c.report.ResumeMillis = max(c.report.RoundsToResume, recovery.Rounds), max(c.report.ResumeMillis, recovery.Millis)
 }

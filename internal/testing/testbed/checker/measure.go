@@ -76,6 +76,8 @@ func (c *checker) measureRun() {
 			Throughput: load.Throughput, Latency: load.Latency, Mean: load.Mean, Max: load.Max,
 		})
 	}
+	c.report.Throughputs = m.listThroughputs()
+	m.checkBacklogs()
 	c.listFaultPeriods()
 }
 
@@ -136,7 +138,7 @@ func (m *measurements) measurePeriod(from, to time.Duration) (load report.Load) 
 	}
 	load.Latency, load.RefusalLatency = traffic.ComputeDistribution(latencies), traffic.ComputeDistribution(refusalLatencies)
 	seconds := (to - from).Seconds()
-	load.Throughput = roundFigure(float64(len(selectTimes(m.finalTimes, from, to))) / seconds)
+	load.Throughput = m.measureThroughput(from, to)
 	blockTimes, previous := selectTimes(m.blockTimes, from, to), from
 	load.BlockRate = roundFigure(float64(len(blockTimes)) / seconds)
 	for _, at := range blockTimes {

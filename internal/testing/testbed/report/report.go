@@ -55,10 +55,15 @@ type Report struct {
 	VotingMillis Millis `json:"voting_again_ms"`
 	// NotVotingMillis is the highest Node.NotVotingMillis of an honest validator.
 	NotVotingMillis Millis `json:"not_voting_ms"`
-	// RoundsToResume and ResumeMillis are the maxima over Recoveries.
-	RoundsToResume int        `json:"rounds_to_resume"`
-	ResumeMillis   Millis     `json:"resume_ms"`
-	Recoveries     []Recovery `json:"recoveries"`
+	// RoundsToResume, ResumeMillis and FirstResultMillis are the maxima over Recoveries.
+	RoundsToResume    int        `json:"rounds_to_resume"`
+	ResumeMillis      Millis     `json:"resume_ms"`
+	FirstResultMillis Millis     `json:"first_result_ms"`
+	Recoveries        []Recovery `json:"recoveries"`
+
+	// Throughputs has the rate of final results in each 10 s, the drain included.
+	Throughputs []float64 `json:"final_per_second_by_10_s"`
+	Backlogs    []Backlog `json:"backlogs"`
 
 	Windows []Window `json:"windows"`
 	// Counters has the mean of each of the honest validators' totals at the end of the run.
@@ -71,7 +76,7 @@ type Report struct {
 
 // Violation is a broken promise or limit, with the first occurrences of one kind.
 type Violation struct {
-	// Promise is P1 to P11, "limit", "crash" or "invalid_run".
+	// Promise is P1 to P11, "limit", "recovery", "crash" or "invalid_run".
 	Promise  string   `json:"promise"`
 	Rule     string   `json:"rule"`
 	Count    int      `json:"count"`
@@ -161,6 +166,21 @@ type Recovery struct {
 	AtSeconds float64 `json:"at_s"`
 	Rounds    int     `json:"rounds"`
 	Millis    Millis  `json:"ms"`
+	// FirstResultMillis also counts older transfers in new blocks, which a backlog serves first. It is 0 for a cut.
+	FirstResultMillis Millis `json:"first_result_ms"`
+}
+
+// Backlog is an overload or an outage, from its start until clients no longer hold overdue transfers.
+type Backlog struct {
+	FromSeconds float64 `json:"from_s"`
+	ToSeconds   float64 `json:"to_s"`
+	// Capacity is the rate of final results in the first 15 s, or in the last 15 s before a loss of the quorum.
+	Capacity float64 `json:"capacity_per_second"`
+	// Throughputs has that rate for each later 10 s in which a quorum voted.
+	Throughputs []float64 `json:"final_per_second_by_10_s"`
+	// P99Before and P99After are set for the last backlog, if the run has the same load before and after it.
+	P99Before Millis `json:"p99_before_ms"`
+	P99After  Millis `json:"p99_after_ms"`
 }
 
 // Millis is the unit of every duration in a report.
@@ -193,6 +213,14 @@ func (r *Report) WriteSummary(output io.Writer) {
 	for _, window := range r.Windows {
 		window.writeLoad(output, window.Name)
 	}
+	fmt.Fprintf(output, "final per second, in each 10 s: %.0f\n", r.Throughputs)
+	for _, backlog := range r.Backlogs {
+		fmt.Fprintf(output, "backlog from %.0f to %.0f s: capacity %.0f/s, then %.0f", backlog.FromSeconds, backlog.ToSeconds, backlog.Capacity, backlog.Throughputs)
+		if backlog.P99After > 0 {
+			fmt.Fprintf(output, ", p99 before %v and after %v", backlog.P99Before, backlog.P99After)
+		}
+		fmt.Fprintln(output)
+	}
 	fmt.Fprintf(output, "clients: attempted %.1f%% of the schedule, send lag p99 %v", r.AttemptedPercent, r.SendLag.P99)
 	if len(r.ClientCounters) > 0 {
 		counters, _ := json.Marshal(r.ClientCounters) // A map of strings to integers always encodes.
@@ -210,7 +238,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "most time that a running validator did not vote: %v\n", r.NotVotingMillis)
 	}
 	if len(r.Recoveries) > 0 {
-		fmt.Fprintf(output, "%d resumptions: final again within %d rounds and %v\n", len(r.Recoveries), r.RoundsToResume, r.ResumeMillis)
+		fmt.Fprintf(output, "%d resumptions: final again within %d rounds, first result within %v, of a later transfer within %v\n",
+			len(r.Recoveries), r.RoundsToResume, r.FirstResultMillis, r.ResumeMillis)
 	}
 	fmt.Fprintf(output, "checked %d blocks, %d transfers and %d balances: %d violations\n", r.BlockCount, r.OrderedCount, r.CheckedAccountCount, len(r.Violations))
 	for _, violation := range r.Violations {
