@@ -24,40 +24,54 @@ func (c *Core) recordPendingChanges(round chain.Round) {
 	}
 }
 
-// findChallenge returns the last own unit that is at least activeRounds before round, or nil.
-// The age is lower if the era could otherwise end before a unit of round 1 has reached it.
-func (c *Core) findChallenge(round chain.Round) *dag.Unit {
-	minAge := min(activeRounds, c.config.Network.Parameters.EraRounds-1)
-	for _, unit := range slices.Backward(c.graph.GetChain(c.config.Self)) {
-		if unit.Body.Round+minAge <= round {
+// findOwnUnit returns the last own unit that is at least age rounds before round, or else the first one. The node has signed a unit.
+func (c *Core) findOwnUnit(round, age chain.Round) *dag.Unit {
+	units := c.graph.GetChain(c.config.Self)
+	for _, unit := range slices.Backward(units) {
+		if unit.Body.Round+age <= round {
 			return unit
 		}
 	}
-	return nil
+	return units[0]
 }
 
-// addChanges gives an own block the pending changes whose new set has a live quorum.
+// addChanges gives an own block the pending changes whose new set has a live quorum (journal/decisions/live-quorum-of-a-change.md).
 //
-// The round of a unit does not show when its creator last ran, since rounds do not advance in a stall. Citations do:
-// the challenge is an own unit that the node signed after it had received the changes, so a validator that cites it has run
-// since. The challenge must also cite a recent unit of that validator, or one that has returned would count together
-// with one that had failed before the return (journal/decisions/live-quorum-of-a-change.md).
+// The round of a unit does not show when its creator last ran, since rounds do not advance in a stall. Citations do: the challenge
+// is an own unit that the node signed after it had received the changes, so a validator that cites it has run since.
 func (c *Core) addChanges(panorama *dag.Panorama, block *chain.Block) {
-	challenge := c.findChallenge(block.Round)
-	if challenge == nil {
+	if len(c.changeRounds) == 0 {
 		return
 	}
-	var changes []*membership.Change
-	for _, change := range c.config.Host.ListChanges() {
-		if firstRound, found := c.changeRounds[change]; found && firstRound <= challenge.Body.Round {
-			changes = append(changes, change)
+	// The older challenge is for validators that lag.
+	for _, age := range []chain.Round{activeRounds, dag.ActiveRounds} {
+		challenge := c.findOwnUnit(block.Round, age)
+		changes := slices.DeleteFunc(slices.Clone(c.config.Host.ListChanges()), func(change *membership.Change) bool {
+			firstRound, found := c.changeRounds[change]
+			return !found || firstRound > challenge.Body.Round
+		})
+		c.graph.AddChanges(panorama, block, changes, func(validator chain.ValidatorIndex) bool {
+			return c.graph.GetCited(panorama, validator).HasCited(challenge) && c.isSigningSteadily(validator, panorama, block.Round)
+		})
+		if len(block.Changes) != 0 {
+			return
 		}
 	}
-	c.graph.AddChanges(panorama, block, changes, func(validator chain.ValidatorIndex) bool {
-		before, after := c.graph.GetCited(challenge.Panorama, validator), c.graph.GetCited(panorama, validator)
-		wasActive := challenge.Body.Round < activeRounds || (before != nil && before.Body.Round+activeRounds >= challenge.Body.Round)
-		return validator == c.config.Self || (wasActive && after != nil && after.HasCited(challenge))
-	})
+}
+
+// isSigningSteadily reports whether new units of validator have arrived in the activeRounds before the own proposal of round with panorama,
+// and in as many rounds twice as long ago. So a validator that has just returned never counts together with one that had failed before.
+func (c *Core) isSigningSteadily(validator chain.ValidatorIndex, panorama *dag.Panorama, round chain.Round) bool {
+	recent := c.findOwnUnit(round, activeRounds)
+	if recent.Body.Round+2*activeRounds <= round {
+		// The node has been absent, so it cannot tell when the units arrived.
+		return false
+	}
+	hasNewUnit := func(earlier, later *dag.Panorama) bool {
+		return validator == c.config.Self || later.GetEntries()[validator] > earlier.GetEntries()[validator]
+	}
+	return hasNewUnit(recent.Panorama, panorama) &&
+		(round < dag.ActiveRounds || hasNewUnit(c.findOwnUnit(round, 3*activeRounds).Panorama, c.findOwnUnit(round, 2*activeRounds).Panorama))
 }
 
 // awaitsChanges reports whether a pending change has not passed the first round in which this node can propose it.

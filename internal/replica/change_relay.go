@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -103,6 +104,15 @@ func (r *Replica) scheduleRepetitions() {
 	r.changes.sendAt = 0
 }
 
+// encodeChangeMessage adds a deadline to the change of an observer. The last block's time corrects a slow clock.
+func (r *Replica) encodeChangeMessage(held *pendingChange) []byte {
+	if !r.isFollower() || r.config.Network.GetEraStart(r.checkpoint).Rules < chain.RulesVersion3 {
+		return held.message
+	}
+	deadline := max(r.config.GetWallTime(), r.config.Store.GetLastCommit().Time).Add(held.submittedAt + observerChangeTimeout - r.now)
+	return append(binary.BigEndian.AppendUint64([]byte{kindTimedChange}, uint64(deadline)), held.message[1:]...)
+}
+
 // sendDueChanges sends in the order of the pool, so operators cannot delay the change of the governance keys for long.
 func (r *Replica) sendDueChanges() {
 	r.changes.sendAt = r.changes.repeatAt
@@ -120,7 +130,7 @@ func (r *Replica) sendDueChanges() {
 					continue
 				}
 				budget.TakeTokens(r.now, int64(countChangeTokens(held.message[1:])))
-				r.config.Transport.Send(peer, transport.LaneLive, held.message)
+				r.config.Transport.Send(peer, transport.LaneLive, r.encodeChangeMessage(held))
 				held.wasSent = true
 			}
 			delete(held.isUnsent, peer)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -15,6 +16,8 @@ import (
 const (
 	// kindChange is followed by one membership change.
 	kindChange = transport.KindEpochs + 2
+	// kindTimedChange is followed by a deadline, as a chain.Timestamp, and one membership change. An observer sends it from rules version 3 on.
+	kindTimedChange = transport.KindEpochs + 3
 	// changeBytesPerToken converts the size of a change to signature checks. It covers the checks of its keys too.
 	changeBytesPerToken = 32
 	// observerChangeRate limits those tokens for all observers together.
@@ -175,6 +178,17 @@ func (r *Replica) SubmitChange(now time.Duration, change *membership.Change) err
 		r.spreadChange(r.changes.addChange(change))
 	}
 	return nil
+}
+
+// handleTimedChange ignores a message that has waited past its deadline, for example in the socket of this node
+// while it was paused. Other validators may have refused the change since.
+func (r *Replica) handleTimedChange(peer transport.PeerID, encoded []byte) {
+	reader := codec.NewReader(encoded)
+	if deadline := chain.Timestamp(reader.ReadUint64()); reader.Err() != nil {
+		r.penalizePeer(peer, fmt.Errorf("deadline of a membership change: %w", reader.Err()))
+	} else if r.config.GetWallTime() <= deadline {
+		r.handleChange(peer, reader.ReadBytes(reader.Len()))
+	}
 }
 
 // handleChange takes a change from a validator, or from an observer, for which this node then spreads it.

@@ -36,6 +36,8 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case r.screenEpoch(peer, encoded):
 	case encoded[0] == kindChange:
 		r.handleChange(peer, encoded[1:])
+	case encoded[0] == kindTimedChange:
+		r.handleTimedChange(peer, encoded[1:])
 	case encoded[0] == kindSubscription:
 		r.handleSubscription(peer, encoded)
 	case encoded[0] == kindBanRequest || encoded[0] == kindBanResponse:

@@ -8,15 +8,16 @@
 | Count only units of the last one or two rounds | Not built. In the stalled round, those are the units of the failed validators. |
 | Count only units of rounds after the one in which the leader got the change | Not built. A leader that resumes from a pause gets the change in a round that the others left long ago. |
 | Order the change in one block, and apply it in a later one | Not built. It is a validity rule, so it also binds hostile leaders, but it needs a new block format and does nothing for chains under rules version 2. |
-| **Require citations of an own unit** | Chosen. |
+| Require citations of the own unit of four rounds ago | Shipped first. In seed 1986 of the suite `changes`, the peers of a validator that is a quorum alone lag by several rounds, so its removal never applied. |
+| **Require citations of an own unit, and steady arrivals** | Chosen. |
 
-**The rule** (`Core.addChanges`). The *challenge* is the leader's last unit that is at least four rounds old. The leader proposes only changes that it held when it signed that unit, and counts a validator only if
+**The rule** (`Core.addChanges`). The *challenge* is the leader's own unit of 4 rounds ago or, if that gives no change, of 16 rounds ago. The leader proposes only changes that it held when it signed that unit, and counts a validator only if
 
 1. the validator's unit in the proposal cites the challenge, so it ran after the leader had got the change; and
-2. the challenge cites a unit of that validator from the four rounds before it.
+2. new units of the validator arrived in the last 4 rounds, and 8 to 12 rounds ago. Arrivals, unlike the rounds of the units, do not depend on a constant lag.
 
-Without the second condition, a change that waits for an absent validator applies at its return, by the responses of one that failed just before the stall. The challenge moves with the round, so no response ages while a change is pending.
-The rule uses no clock and no detection of a stall, and holds under every rules version. A timely validator cites a unit after two rounds. Four tolerate the same delay as the check of a submission.
+Without the second condition, a change that waits for an absent validator applies at its return, by the response of one that failed just before the stall.
+The rule uses no clock and no detection of a stall, and holds under every rules version.
 
 **Limits.** Validators that fail after their response, in the few rounds before the change is final, still count. No rule can exclude that, since they could as well fail just after it.
 Validity is unchanged, so a hostile leader can still use the 16-round window for a change that its signers have submitted. It can do similar harm by counting as active and then stopping.

@@ -33,7 +33,7 @@ func (d *DAG) buildChangeContext(panorama *Panorama, header *chain.Block, standi
 }
 
 // AddChanges gives header, the block of a proposal with panorama, those of pending that it can carry. SetEraEnd follows.
-// A validator counts as active only if isLive holds for it too.
+// A validator counts as active only if isLive, which is called for validators that panorama cites, holds for it too.
 func (d *DAG) AddChanges(panorama *Panorama, header *chain.Block, pending []*membership.Change, isLive func(chain.ValidatorIndex) bool) {
 	if len(pending) != 0 && d.allowsChanges(header.Round) {
 		standings := d.computeNextStandings(panorama.Majority, header)

@@ -123,6 +123,8 @@ type RoundStart struct {
 	IsIdle bool
 	// AbsentCount is the number of inactive validators if this validator is a quorum alone, and else 0.
 	AbsentCount int
+	// MustAwaitPeers is set if this validator is a quorum alone, but needs the units of others. The round then lasts RoundTrip, up to Timing.IdleRound.
+	MustAwaitPeers bool
 	// RoundTrip is the usual round-trip time to another validator.
 	RoundTrip time.Duration
 }

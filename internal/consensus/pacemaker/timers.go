@@ -163,6 +163,9 @@ func (p *Pacemaker) getTurnTime(progress *Progress) time.Duration {
 		minRound = p.config.Timing.IdleRound
 	}
 	minRound = max(minRound, time.Duration(p.start.AbsentCount)*roundPerAbsentValidator)
+	if p.start.MustAwaitPeers {
+		minRound = max(minRound, min(p.start.RoundTrip, p.config.Timing.IdleRound))
+	}
 	rank := p.start.OwnRank
 	if rank == 0 {
 		return p.enteredAt + minRound

@@ -269,11 +269,14 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 	if err == nil {
 		err = received.checkFields()
 	}
+	key := received.request
+	if errors.Is(err, chain.ErrLaterEpoch) {
+		return c.handleUnusableResponse(key, peer, err)
+	}
 	if err != nil {
 		c.penalizePeer(peer, err)
 		return nil
 	}
-	key := received.request
 	if key.query == queryPadding {
 		c.handlePadding(peer, received)
 		return nil
@@ -287,13 +290,19 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		return nil
 	}
 	c.dropExecutedBlocks()
-	switch err := c.handleResponse(peer, received); {
-	case err == nil:
-		if c.probe != nil && len(c.probePeers) != 0 {
-			c.probe.otherBytes += len(encoded)
-		}
-		c.recordSuccess(key, peer, len(encoded))
-		return nil
+	if err := c.handleResponse(peer, received); err != nil {
+		return c.handleUnusableResponse(key, peer, err)
+	}
+	if c.probe != nil && len(c.probePeers) != 0 {
+		c.probe.otherBytes += len(encoded)
+	}
+	c.recordSuccess(key, peer, len(encoded))
+	return nil
+}
+
+// handleUnusableResponse returns err if it is fatal, and otherwise counts a failed attempt of the request key.
+func (c *Client) handleUnusableResponse(key request, peer transport.PeerID, err error) error {
+	switch {
 	// The replica fetches the later epoch if it exists.
 	case errors.Is(err, errUnavailable) || errors.Is(err, chain.ErrLaterEpoch):
 		c.recordRefusal(key, peer, unavailableBackoff)
@@ -312,7 +321,7 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		c.takeSentPoll(key, peer)
 	}
 	c.refusalCount++
-	if peer == c.holder && c.progressAt != now {
+	if peer == c.holder && c.progressAt != c.now {
 		c.holder = noPeer
 	}
 	c.recordFailure(key)

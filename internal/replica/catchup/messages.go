@@ -11,6 +11,7 @@ package catchup
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -144,6 +145,8 @@ func (r *response) encodeMessage() []byte {
 	return codec.AppendPrefixed(buffer, r.content)
 }
 
+// decodeResponse returns an error that wraps chain.ErrLaterEpoch for data that may need the validator set of an
+// unknown epoch to be decoded. An honest peer sends such data if its notice of that epoch was lost.
 func decodeResponse(network *chain.Network, encoded []byte) (*response, error) {
 	reader := codec.NewReader(encoded)
 	decoded := &response{
@@ -151,20 +154,29 @@ func decodeResponse(network *chain.Network, encoded []byte) (*response, error) {
 		retryAfter: time.Duration(reader.ReadUint32()) * time.Millisecond, size: len(encoded),
 		earliest: chain.Height(reader.ReadUint64()), last: chain.Height(reader.ReadUint64()),
 	}
+	mayNeedLaterEpoch := false
 	if reader.ReadBool() {
 		decoded.checkpoint = chain.ReadCheckpoint(reader, network)
+		// The commit, which names the epoch, follows the block.
+		mayNeedLaterEpoch = reader.Err() != nil && decoded.checkpoint.Block.Era > network.FirstEra
 	}
 	if reader.ReadBool() {
 		decoded.certificate = chain.ReadCertificate(reader, network)
+		mayNeedLaterEpoch = decoded.certificate.Commit.Epoch > network.Epoch
 	}
 	for range reader.ReadCount(maxCommitCount, chain.MinCommitSize) {
 		decoded.commits = append(decoded.commits, chain.ReadCommit(reader))
 	}
 	for range reader.ReadCount(maxRecordCount, chain.MinCommitSize) {
-		decoded.records = append(decoded.records, blockstore.ReadRecord(reader, network))
+		record := blockstore.ReadRecord(reader, network)
+		decoded.records, mayNeedLaterEpoch = append(decoded.records, record), mayNeedLaterEpoch || record.Commit.Epoch > network.Epoch
 	}
 	decoded.content = reader.ReadPrefixed(transport.MaxMessageSize)
-	return decoded, reader.Finish()
+	err := reader.Finish()
+	if err != nil && mayNeedLaterEpoch {
+		err = fmt.Errorf("%w: %w", chain.ErrLaterEpoch, err)
+	}
+	return decoded, err
 }
 
 // getRecordSize estimates the encoded size of record.

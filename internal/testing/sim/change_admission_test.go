@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // submitChange returns the cause of the refusal, or "".
@@ -356,26 +354,49 @@ func TestChangeCountsNoValidatorThatHasFailedBeforeOrInAStall(t *testing.T) {
 	}
 }
 
-// An observer's message waits in the socket of a paused validator, which then judges it by an outdated view.
-func TestKnownIssuePausedValidatorAcceptsARefusedChange(t *testing.T) {
+// An observer's message waits in the socket of a paused validator, while another one refuses the change.
+func TestPausedValidatorIgnoresAChangeThatHasWaitedInItsSocket(t *testing.T) {
 	t.Parallel()
 	scenario := newGovernedScenario(4)
 	observer := scenario.AddJoiner()
-	scenario.MinDuration, scenario.Faults = 25*time.Second, []Fault{{Kind: FaultPause, Nodes: []int{3}, Start: 3 * time.Second, Duration: 7 * time.Second}}
-	var cause membership.Cause
-	var epoch chain.Epoch
+	scenario.MinDuration, scenario.Faults = 25*time.Second, []Fault{{Kind: FaultPause, Nodes: []int{3}, Start: 3 * time.Second, Duration: 9 * time.Second}}
 	scenario.script = func(r *run) {
-		r.runAt(6*time.Second, func() {
-			r.sendMessage(r.nodes[observer], r.nodes[3], r.buildRemoval(2).Append([]byte{transport.KindEpochs + 2}))
+		r.runAt(3*time.Second+deadConnectionTimeout-100*time.Millisecond, func() {
+			if r.nodes[observer].links[3].connectionID == 0 {
+				t.Error("the observer has no connection to the paused validator")
+			}
+			r.nodes[observer].submitChange(r.buildRemoval(2))
 		})
-		r.runAt(9*time.Second, func() { cause = r.nodes[0].submitChange(r.buildRemoval(2)) })
-		r.runAt(scenario.MinDuration-time.Millisecond, func() { epoch = r.latest.Epoch })
+		r.runAt(9*time.Second, func() {
+			if cause := r.nodes[0].submitChange(r.buildRemoval(2)); cause != membership.CauseNoActiveQuorum {
+				t.Errorf("the cause is %q, expected %q", cause, membership.CauseNoActiveQuorum)
+			}
+		})
 	}
-	requireFault(t, runChecked(t, scenario), FaultPause)
-	testutil.ExpectFailure(t, "a refused change takes effect after a validator's pause", func() error {
-		if cause != "" && epoch != 0 {
-			return fmt.Errorf("the change was refused as %s, and has begun epoch %d", cause, epoch)
-		}
-		return nil
-	})
+	result := runChecked(t, scenario)
+	requireFault(t, result, FaultPause)
+	requireEpoch(t, result, 0)
+}
+
+func TestObserverWithASlowClockPassesAChangeOn(t *testing.T) {
+	t.Parallel()
+	scenario := newGovernedScenario(4)
+	observer := scenario.AddJoiner()
+	scenario.MinDuration, scenario.Nodes[observer].ClockError = 10*time.Second, -time.Minute
+	scenario.script = func(r *run) { r.runAt(6*time.Second, func() { r.nodes[observer].submitChange(r.buildRemoval(2)) }) }
+	requireEpoch(t, runChecked(t, scenario), 1)
+}
+
+// In these seeds, one validator is a quorum alone, and its eras of four or eight rounds last about a round trip.
+func TestChangeAppliesAlthoughTheNewSetLags(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1676, 1986, 2820} {
+		runChecked(t, GenerateChanges(seed, 0))
+	}
+}
+
+// The observer loses the notice of an epoch with a further validator, and then gets the last block of one of its eras.
+func TestLostEpochNoticeCausesNoPenalty(t *testing.T) {
+	t.Parallel()
+	runChecked(t, GenerateChanges(4654, 0))
 }
