@@ -80,6 +80,27 @@ func TrimCache(file File, oldSize, newSize, retainedBytes int64) {
 	}
 }
 
+// RangeEvicter is a File that can remove the clean pages of a range from the page cache. A length of 0 reaches the
+// end of the file. The call may wait for other processors, and changes neither content nor durability.
+type RangeEvicter interface {
+	EvictRange(offset, length int64)
+}
+
+// EvictFile removes the clean pages of file from the page cache before it returns, so file may be closed at once.
+func EvictFile(file File) {
+	if evicter, isSupported := file.(RangeEvicter); isSupported {
+		evicter.EvictRange(0, 0)
+	}
+}
+
+// EvictPath is EvictFile for the file at path. A failure changes only the speed.
+func EvictPath(fileSystem FS, path string) {
+	if file, err := fileSystem.Open(path); err == nil {
+		EvictFile(file)
+		_ = file.Close() // Nothing was written.
+	}
+}
+
 // ReadFile returns the content of a small file.
 func ReadFile(fileSystem FS, path string) ([]byte, error) {
 	file, err := fileSystem.Open(path)

@@ -25,12 +25,13 @@ func (f osFile) StartWriteback(offset, length int64) {
 	_ = unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 }
 
-// EvictCache uses a goroutine, because the call may wait for other processors. Control fails once the file is closed.
-func (f osFile) EvictCache(length int64) {
+// EvictCache uses a goroutine, because the call may wait for other processors.
+func (f osFile) EvictCache(length int64) { go f.EvictRange(0, length) }
+
+// EvictRange implements RangeEvicter. Control fails once the file is closed.
+func (f osFile) EvictRange(offset, length int64) {
 	if connection, err := f.SyscallConn(); err == nil {
-		go func() {
-			_ = connection.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), 0, length, unix.FADV_DONTNEED) })
-		}()
+		_ = connection.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), offset, length, unix.FADV_DONTNEED) })
 	}
 }
 
@@ -53,13 +54,6 @@ func getBirthTime(path string) uint64 {
 		return 0
 	}
 	return uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec)
-}
-
-// EvictFile removes the clean pages of file from the page cache before it returns, so file may be closed at once.
-func EvictFile(file File) {
-	if native, isNative := file.(osFile); isNative {
-		_ = unix.Fadvise(int(native.Fd()), 0, 0, unix.FADV_DONTNEED)
-	}
 }
 
 // accessPages reads and maps pages in the kernel, which counts that as a use even under MADV_RANDOM. Before Linux 5.14 it does nothing.

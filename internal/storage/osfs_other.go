@@ -14,8 +14,5 @@ func (osFile) reserveBlocks(int64) {}
 // getBirthTime returns 0, because only Linux has statx.
 func getBirthTime(string) uint64 { return 0 }
 
-// EvictFile does nothing, as EvictCache does.
-func EvictFile(File) {}
-
 // accessPages does nothing, because only Linux has MADV_POPULATE_READ.
 func accessPages([]byte) {}

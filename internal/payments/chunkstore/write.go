@@ -18,6 +18,9 @@ const (
 	maxSlotCount = 2048
 	// writebackBytes is the unsynced size from which writeback to the device starts.
 	writebackBytes = 256 << 10
+	// cachedFileBytes is the end of an unfinished file that stays in the page cache, beside the table of every file.
+	// Records are rarely read, and would displace the accounts.
+	cachedFileBytes = 1 << 20
 )
 
 // fileWriter appends records to a new file.
@@ -61,9 +64,14 @@ func (w *fileWriter) writeRecord(buffer []byte, record *Record) ([]byte, error) 
 	if length := content.size - w.writebackOffset; length >= writebackBytes {
 		w.handle.StartWriteback(w.writebackOffset, length)
 		w.writebackOffset = content.size
+		if evicter, isSupported := w.handle.(storage.RangeEvicter); isSupported && content.size > w.getBodyOffset()+cachedFileBytes {
+			go evicter.EvictRange(w.getBodyOffset(), content.size-cachedFileBytes-w.getBodyOffset())
+		}
 	}
 	return buffer, nil
 }
+
+func (w *fileWriter) getBodyOffset() int64 { return getSlotOffset(w.slotCount) }
 
 // commitFile makes the first recordCount records durable, and then states their number in the header.
 func (s *Store) commitFile(handle storage.File, seed checksumSeed, recordCount int) error {
@@ -83,7 +91,11 @@ func (s *Store) finishFile(writer *fileWriter) {
 		return
 	}
 	s.finishers.Go(func() {
-		if err := errors.Join(s.commitFile(writer.handle, writer.file.seed, recordCount), writer.handle.Close()); err != nil {
+		commitErr := s.commitFile(writer.handle, writer.file.seed, recordCount)
+		if evicter, isSupported := writer.handle.(storage.RangeEvicter); isSupported {
+			evicter.EvictRange(writer.getBodyOffset(), 0)
+		}
+		if err := errors.Join(commitErr, writer.handle.Close()); err != nil {
 			s.reportError(err)
 		}
 	})

@@ -22,6 +22,8 @@ type dataFile struct {
 	// run is set for a delta and an index run, and array for the others.
 	array statefile.Array
 	run   statefile.Run
+	// filter has keys only in a large index run.
+	filter *runFilter
 }
 
 func (f *dataFile) getName() string { return formatIDName(f.prefix, f.id) }
@@ -31,7 +33,12 @@ func (f *dataFile) getArraySize() (size int, isArray bool) {
 	if f.prefix == baseFilePrefix {
 		return f.count * recordSize, true
 	}
-	return f.count, f.prefix == replayFilePrefix || f.prefix == changesFilePrefix
+	return f.count, f.isAttachment()
+}
+
+// isAttachment reports whether the ledger holds the content of f in memory, so that only a start or a peer reads f.
+func (f *dataFile) isAttachment() bool {
+	return f.prefix == replayFilePrefix || f.prefix == changesFilePrefix
 }
 
 // getMergeWeight returns count times a factor from 2/3 to 4/3 that follows from the random id, so
@@ -78,7 +85,7 @@ func (s *store) mapDataFile(f *dataFile) error {
 	if isArray {
 		f.array = statefile.NewArray(getBaseFormat(f.id), name, f.mapping, arraySize)
 	} else {
-		f.run = statefile.NewRun(runFormat, name, f.mapping, f.count)
+		f.run, f.filter = statefile.NewRun(runFormat, name, f.mapping, f.count), new(runFilter)
 	}
 	s.mappingLock.Lock()
 	defer s.mappingLock.Unlock()
@@ -101,11 +108,15 @@ func (s *store) mapSharedFiles(files []*dataFile) error {
 // writeDataFile gives f an id, fills a new file with writeContent, and syncs and maps it.
 func (s *store) writeDataFile(f *dataFile, writeContent func(file storage.File) error) error {
 	f.id = s.fileSystem.GenerateSalt()
-	file, err := s.createFile(f.getName())
+	created, err := s.createFile(f.getName())
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	defer created.Close()
+	var file storage.File = created
+	if f.isAttachment() {
+		file = uncachedFile{created}
+	}
 	if err := writeContent(file); err != nil {
 		return err
 	}

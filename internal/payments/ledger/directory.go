@@ -96,7 +96,7 @@ func (f writebackFile) WriteAt(content []byte, offset int64) (int, error) {
 	return size, err
 }
 
-func (d *directory) createFile(name string) (storage.File, error) {
+func (d *directory) createFile(name string) (writebackFile, error) {
 	file, err := d.fileSystem.Create(d.getPath(name))
 	return writebackFile{file, &d.writtenBytes}, err
 }

@@ -118,7 +118,7 @@ func getAllocatedBytes() uint64 {
 func BenchmarkExecution(b *testing.B) {
 	for _, load := range []executionLoad{
 		{1e6, 300, 10, 1}, {1e6, 1500, 15, 1}, {1e6, 4000, 16, 1}, {1e7, 300, 10, 1}, {1e7, 1500, 15, 1}, {1e7, 4000, 16, 1},
-		{1e6, 300, 10, 5}, {1e6, 1500, 15, 5}, {1e6, 16_000, 25, 1}, {1e8, 400, 25, 1},
+		{1e6, 300, 10, 5}, {1e6, 1500, 15, 5}, {8e6, 3000, 5, 5}, {1e6, 16_000, 25, 1}, {1e8, 400, 25, 1},
 	} {
 		b.Run(fmt.Sprintf("accounts=%dM/block=%d/ledgers=%d", load.accountCount/1e6, load.blockSize, load.ledgerCount), load.runBenchmark)
 	}

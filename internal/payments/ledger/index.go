@@ -79,6 +79,9 @@ func (y *layout) findAddress(address *chain.PublicKey) (AccountIndex, error) {
 func (y *layout) findKey(key uint32, address *chain.PublicKey) (AccountIndex, error) {
 	var cursor statefile.Cursor
 	for _, run := range y.indexRuns {
+		if !run.mayHaveKey(key) {
+			continue
+		}
 		err := cursor.SeekKey(&run.run, key)
 		for ; err == nil && cursor.GetKey() == key; err = cursor.SkipEntry() {
 			index := AccountIndex(binary.BigEndian.Uint32(cursor.GetValue()))
@@ -111,11 +114,17 @@ func (y *layout) findAddresses(indexes []AccountIndex, addresses []*chain.Public
 		keys = append(keys, y.hasher.hashAddress(address))
 	}
 	for _, run := range y.indexRuns {
+		candidates := make([]uint32, 0, prefetchBatchSize)
 		for _, key := range keys {
+			if run.mayHaveKey(key) {
+				candidates = append(candidates, key)
+			}
+		}
+		for _, key := range candidates {
 			prefetcher.AddBucket(&run.run, key)
 		}
 		prefetcher.LoadAll()
-		for _, key := range keys {
+		for _, key := range candidates {
 			prefetcher.AddEntries(&run.run, key)
 		}
 	}

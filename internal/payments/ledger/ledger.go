@@ -154,7 +154,11 @@ func openLedger(config Config, limits limits) (*Ledger, error) {
 		return nil, fmt.Errorf("open ledger %s: %w", config.Directory, err)
 	}
 	l.flushContext, l.cancelFlushes = context.WithCancel(context.Background())
-	go l.store.preloadFiles(l.store.listPreferredFiles(l.table.layout))
+	opened, preferredFiles := l.table.layout, l.store.listPreferredFiles(l.table.layout)
+	go func() {
+		l.store.preloadFiles(preferredFiles)
+		l.store.buildIndexFilters(l.flushContext, opened)
+	}()
 	return l, nil
 }
 

@@ -101,3 +101,9 @@ func isClosed(signal <-chan struct{}) bool {
 		return false
 	}
 }
+
+// yieldProcessor lets other goroutines run, and returns the error of ctx.
+func yieldProcessor(ctx context.Context) error {
+	runtime.Gosched()
+	return ctx.Err()
+}

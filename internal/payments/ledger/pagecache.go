@@ -97,12 +97,22 @@ func (f *dataFile) isLargeIndex() bool { return f.prefix == indexFilePrefix && f
 // evictLargeIndex removes the index of y, which has just been written, from the page cache. A failure changes only the speed.
 func (s *store) evictLargeIndex(y *layout) {
 	for _, f := range y.indexRuns {
-		if !f.isLargeIndex() {
-			continue
-		}
-		if file, err := s.fileSystem.Open(s.getPath(f.getName())); err == nil {
-			storage.EvictFile(file)
-			_ = file.Close()
+		if f.isLargeIndex() {
+			storage.EvictPath(s.fileSystem, s.getPath(f.getName()))
 		}
 	}
+}
+
+// uncachedFile keeps only its last write in the page cache, and nothing after a sync. Each write then reuses the
+// pages of the previous one, and displaces no accounts.
+type uncachedFile struct{ writebackFile }
+
+func (f uncachedFile) WriteAt(content []byte, offset int64) (int, error) {
+	storage.EvictFile(f.File)
+	return f.writebackFile.WriteAt(content, offset)
+}
+
+func (f uncachedFile) Sync() error {
+	defer storage.EvictFile(f.File)
+	return f.File.Sync()
 }

@@ -1,11 +1,16 @@
 package ledger
 
 import (
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/storage"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // refreshedMapping counts the bytes of KeepCached.
@@ -63,5 +68,22 @@ func TestMissesOfTheIndexCauseNoRequestsForOtherFiles(t *testing.T) {
 	if trackers := &l.store.missTrackers; !trackers.index.HasMisses() || trackers.addresses.HasMisses() || trackers.records.HasMisses() {
 		t.Errorf("the index, addresses and records have misses: %t, %t and %t, expected only the index",
 			trackers.index.HasMisses(), trackers.addresses.HasMisses(), trackers.records.HasMisses())
+	}
+}
+
+func TestFlushLeavesOnlyAccountsInThePageCache(t *testing.T) {
+	config := newTestConfig()
+	fileSystem := memfs.NewPageCacheFS(config.FS)
+	config.FS = fileSystem
+	_, l := generateSpecifiedChain(t, config, chainSpecification{seed: 1, lastHeight: 40, blockInterval: time.Second})
+	testutil.RequireNoError(t, l.Flush())
+	if attached := l.store.catalog.getNewest().attachments; attached.replaySet == nil || len(attached.listFiles()) < 2 {
+		t.Fatalf("the state has the attachments %+v, expected a replay set and another", attached)
+	}
+	for prefix, isExpected := range map[string]bool{replayFilePrefix: false, changesFilePrefix: false, baseFilePrefix: true} {
+		size := fileSystem.CountCachedBytes(func(path string) bool { return strings.HasPrefix(filepath.Base(path), prefix) })
+		if (size != 0) != isExpected {
+			t.Errorf("%d bytes of the files %s* are cached, expected any: %t", size, prefix, isExpected)
+		}
 	}
 }

@@ -13,6 +13,8 @@ const (
 	partitionSize = 1 << partitionBits
 	// minPartitionSlots is the lowest initial size of a partition.
 	minPartitionSlots = 64
+	// goldenRatio is the multiplier of a Fibonacci hash.
+	goldenRatio = 0x9e3779b97f4a7c15
 )
 
 // recordMap maps account indexes to records. Unlike a Go map, it lets a caller
@@ -53,7 +55,6 @@ type indexHasher [2]uint64
 func newIndexHasher() indexHasher { return indexHasher{rand.Uint64(), rand.Uint64() | 1} }
 
 func (h *indexHasher) getFirstPosition(index AccountIndex, slotCount int) int {
-	const goldenRatio = 0x9e3779b97f4a7c15
 	high, low := bits.Mul64(uint64(index)^h[0], h[1])
 	position, _ := bits.Mul64((high^low)*goldenRatio, uint64(slotCount))
 	return int(position)

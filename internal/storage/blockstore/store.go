@@ -240,7 +240,7 @@ func (s *Store) writeFrame(height chain.Height, threshold chain.Percent, appendB
 		return fmt.Errorf("write to %s: %w", active.getName(), err)
 	}
 	if !s.config.Archive {
-		storage.TrimCache(s.activeFile, active.size, active.size+int64(len(s.buffer)), cachedSegmentBytes)
+		s.trimCache(active.size + int64(len(s.buffer)))
 	}
 	s.mutex.Lock()
 	active.size += int64(len(s.buffer))
@@ -251,6 +251,17 @@ func (s *Store) writeFrame(height chain.Height, threshold chain.Percent, appendB
 		s.writebackOffset = active.size
 	}
 	return nil
+}
+
+// trimCache follows a write that takes the active segment to newSize. Once that has cachedSegmentBytes, it replaces the
+// end of the previous segment in the page cache.
+func (s *Store) trimCache(newSize int64) {
+	storage.TrimCache(s.activeFile, s.active.size, newSize, cachedSegmentBytes)
+	if s.active.size < cachedSegmentBytes && newSize >= cachedSegmentBytes {
+		if position := slices.Index(s.segments, s.active); position > 0 {
+			storage.EvictPath(s.config.FS, s.getPath(s.segments[position-1].getName()))
+		}
+	}
 }
 
 // Sync makes every stored block durable. After a failure, every later call fails.
