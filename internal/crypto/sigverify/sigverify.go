@@ -37,6 +37,8 @@ type verifier struct {
 	isBatchedAlone func(key *chain.PublicKey) bool
 	// minPartSize is the smallest part that is worth a goroutine.
 	minPartSize int
+	// set is empty for the portable verifier, which neither computes nor uses root sums.
+	set simd.InstructionSet
 }
 
 // New returns the verifier that GetImplementationName names. Batches that have only
@@ -51,7 +53,7 @@ func New(validatorKeys ...chain.PublicKey) chain.Verifier {
 
 func newVectorVerifier(set simd.InstructionSet, validatorKeys ...chain.PublicKey) chain.Verifier {
 	return &verifier{
-		minPartSize: 256, verifyBatch: set.NewBatchFunction(validatorKeys...),
+		minPartSize: 256, set: set, verifyBatch: set.NewBatchFunction(validatorKeys...),
 		// One signature cannot fill the lanes, and the library is faster for a key without a table.
 		isBatchedAlone: func(key *chain.PublicKey) bool { return slices.Contains(validatorKeys, *key) },
 	}
@@ -71,6 +73,11 @@ func GetImplementationName() string {
 
 // VerifyAll implements chain.Verifier.
 func (v *verifier) VerifyAll(checks []chain.SignatureCheck) bool {
+	return v.VerifyWithRootSums(checks, nil)
+}
+
+// VerifyWithRootSums implements RootSumVerifier.
+func (v *verifier) VerifyWithRootSums(checks []chain.SignatureCheck, rootSums []byte) bool {
 	if len(checks) == 0 {
 		return true
 	}
@@ -79,12 +86,13 @@ func (v *verifier) VerifyAll(checks []chain.SignatureCheck) bool {
 		partCount = min(partCount, runtime.GOMAXPROCS(0))
 	}
 	if partCount <= 1 {
-		return v.verifyPart(checks)
+		return v.verifyPart(checks, rootSums)
 	}
 	var failed atomic.Bool
 	var workers sync.WaitGroup
 	verifyPart := func(index int) {
-		if !v.verifyPart(checks[index*len(checks)/partCount : (index+1)*len(checks)/partCount]) {
+		first, end := simd.GetPartStart(index, partCount, len(checks), rootSums), simd.GetPartStart(index+1, partCount, len(checks), rootSums)
+		if !v.verifyPart(checks[first:end], simd.SliceRootSums(rootSums, first, end, len(checks))) {
 			failed.Store(true)
 		}
 	}
@@ -99,11 +107,11 @@ func (v *verifier) VerifyAll(checks []chain.SignatureCheck) bool {
 // verifyPart checks one or more signatures on the calling goroutine. It returns false only if verifySignature
 // rejects one of them, so an error in a batch equation can cost time, but cannot void a block or penalize a peer.
 // The bisection of a rejected batch checks each signature at most once more.
-func (v *verifier) verifyPart(checks []chain.SignatureCheck) bool {
+func (v *verifier) verifyPart(checks []chain.SignatureCheck, rootSums []byte) bool {
 	if len(checks) == 1 && !v.isBatchedAlone(checks[0].Key) {
 		return verifySignature(checks[0])
 	}
-	if v.verifyBatch(checks) {
+	if v.verifyEquation(checks, rootSums) {
 		return true
 	}
 	suspects := checks

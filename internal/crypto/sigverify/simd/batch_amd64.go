@@ -46,7 +46,27 @@ func (set InstructionSet) IsSupported() bool {
 func (set InstructionSet) NewBatchFunction(fixedKeys ...chain.PublicKey) func(checks []chain.SignatureCheck) bool {
 	kernels := kernelSets[set]
 	getTable := sync.OnceValue(func() *keyTable { return newKeyTable(kernels, fixedKeys) })
-	return func(checks []chain.SignatureCheck) bool { return verifyChecks(kernels, getTable(), checks) }
+	return func(checks []chain.SignatureCheck) bool {
+		return verifyChecks(kernels, getTable(), checks, batchOptions{})
+	}
+}
+
+// NewRetainingBatchFunction is NewBatchFunction without fixed keys, and keeps the x coordinates of the R points for AppendRootSums.
+func (set InstructionSet) NewRetainingBatchFunction() func(checks []chain.SignatureCheck) bool {
+	return func(checks []chain.SignatureCheck) bool {
+		return verifyChecks(kernelSets[set], nil, checks, batchOptions{commitmentHints: storeCommitmentHints})
+	}
+}
+
+// VerifyWithRootSums reports whether all checks are valid, for any rootSums. It is faster with the result of AppendRootSums.
+func (set InstructionSet) VerifyWithRootSums(checks []chain.SignatureCheck, rootSums []byte) bool {
+	return verifyChecks(kernelSets[set], nil, checks, batchOptions{rootSums: rootSums})
+}
+
+// batchOptions changes only the time of a verification.
+type batchOptions struct {
+	rootSums        []byte
+	commitmentHints commitmentHintUse
 }
 
 // termList is the input of the multi-scalar multiplication: first every R, then -B,
@@ -64,7 +84,9 @@ type workspace struct {
 	multiscalar
 	decompressor
 	missedPoints affineBatch
+	solver       rootSolver
 	challengeHasher
+	batchOptions
 	terms     termList
 	encodings []*[32]byte
 	// sums holds the scalar of each term from -B on.
@@ -77,6 +99,8 @@ type workspace struct {
 	keyIndexes []uint16
 	// missedTerms lists the terms without a valid hint.
 	missedTerms []int
+	// signLanes has the sign bits of each batch of points with root sums.
+	signLanes []uint16
 	// keySlots is an open-addressing table of indexes into sums; 0 means empty.
 	keySlots []uint16
 	random   rand.ChaCha8
@@ -99,20 +123,29 @@ func (w *workspace) setKernels(kernels *kernelSet) {
 	w.multiscalar.kernels, w.decompressor.kernels, w.challengeHasher.kernels = kernels, kernels, kernels
 }
 
-func verifyChecks(kernels *kernelSet, table *keyTable, checks []chain.SignatureCheck) bool {
+// takeWorkspace also returns the pool that the workspace belongs to.
+func takeWorkspace(kernels *kernelSet, checkCount int) (*workspace, *sync.Pool) {
 	workspaces := &smallWorkspaces
-	if len(checks) > maxSmallBatchSize {
+	if checkCount > maxSmallBatchSize {
 		workspaces = &largeWorkspaces
 	}
 	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
 	w.setKernels(kernels)
-	for partCount := (len(checks) + maxBatchSize - 1) / maxBatchSize; partCount > 0; partCount-- {
-		size := len(checks) / partCount
-		if !w.verifyBatch(table, checks[:size]) {
+	return w, workspaces
+}
+
+// verifyChecks takes a table that may be nil.
+func verifyChecks(kernels *kernelSet, table *keyTable, checks []chain.SignatureCheck, options batchOptions) bool {
+	w, workspaces := takeWorkspace(kernels, len(checks))
+	defer workspaces.Put(w)
+	w.batchOptions = options
+	partCount := (len(checks) + maxBatchSize - 1) / maxBatchSize
+	for part := range partCount {
+		first, end := GetPartStart(part, partCount, len(checks), options.rootSums), GetPartStart(part+1, partCount, len(checks), options.rootSums)
+		w.rootSums = SliceRootSums(options.rootSums, first, end, len(checks))
+		if !w.verifyBatch(table, checks[first:end]) {
 			return false
 		}
-		checks = checks[size:]
 	}
 	return true
 }
@@ -120,10 +153,10 @@ func verifyChecks(kernels *kernelSet, table *keyTable, checks []chain.SignatureC
 // verifyBatch takes 1 to maxBatchSize checks.
 func (w *workspace) verifyBatch(table *keyTable, checks []chain.SignatureCheck) bool {
 	// The pool must not keep the caller's messages alive.
-	defer func() { clear(w.encodings) }()
+	defer func() { clear(w.encodings); w.rootSums = nil }()
 	w.collectPoints(checks)
 	keyCount := len(w.sums)
-	if w.findKeyRanges(table) {
+	if table != nil && w.findKeyRanges(table) {
 		plan := chooseWindowPlan(bytePlans, multipleCount*keyCount, len(checks))
 		if !w.sumScalars(checks, plan) || !w.decompressAll(&w.terms.points, w.encodings[:len(checks)]) {
 			return false

@@ -3,6 +3,7 @@
 package simd
 
 import (
+	"hash/maphash"
 	"math/bits"
 	"runtime"
 	"sync/atomic"
@@ -23,17 +24,30 @@ var hints [hintCount]hint
 // hint is the little-endian words of a coordinate.
 type hint [4]atomic.Uint64
 
-// storeLane carries the limbs of a lane into words. It drops bit 255, which one value in 2^33 has.
+// commitmentHintUse says whether the R points of a batch use the hints, as its keys always do.
+type commitmentHintUse uint8
+
+const (
+	ignoreCommitmentHints commitmentHintUse = iota
+	// storeCommitmentHints is for signatures that this node may put into a payload, and loadCommitmentHints for its root sums.
+	storeCommitmentHints
+	loadCommitmentHints
+)
+
+// packLane carries the limbs of a lane into words. It drops bit 255, which one value in 2^33 has.
+func (b *fieldBatch) packLane(lane int) [4]uint64 {
+	limb0 := b[0][lane]
+	limb1 := b[1][lane] + limb0>>limbBits
+	limb2 := b[2][lane] + limb1>>limbBits
+	limb3 := b[3][lane] + limb2>>limbBits
+	limb4 := b[4][lane] + limb3>>limbBits
+	return [4]uint64{limb0&limbMask | limb1<<51, limb1&limbMask>>13 | limb2<<38, limb2&limbMask>>26 | limb3<<25, limb3&limbMask>>39 | limb4<<12}
+}
+
 func (h *hint) storeLane(batch *fieldBatch, lane int) {
-	limb0 := batch[0][lane]
-	limb1 := batch[1][lane] + limb0>>limbBits
-	limb2 := batch[2][lane] + limb1>>limbBits
-	limb3 := batch[3][lane] + limb2>>limbBits
-	limb4 := batch[4][lane] + limb3>>limbBits
-	h[0].Store(limb0&limbMask | limb1<<51)
-	h[1].Store(limb1&limbMask>>13 | limb2<<38)
-	h[2].Store(limb2&limbMask>>26 | limb3<<25)
-	h[3].Store(limb3&limbMask>>39 | limb4<<12)
+	for index, word := range batch.packLane(lane) {
+		h[index].Store(word)
+	}
 }
 
 func (b *affineBatch) copyLane(lane int, source *affineBatch, sourceLane int) {
@@ -43,23 +57,30 @@ func (b *affineBatch) copyLane(lane int, source *affineBatch, sourceLane int) {
 	}
 }
 
-// decompressTerms is decompressAll for all encodings, with hints for the keys.
+// decompressTerms is decompressAll for all encodings, with the root sums, and then with hints for the keys.
 func (w *workspace) decompressTerms() bool {
-	// The R points that do not fill a batch share the square roots of the missed keys.
-	firstHinted := w.terms.firstWide / batchWidth * batchWidth
 	w.terms.points = resizeSlice(w.terms.points, (len(w.encodings)+batchWidth-1)/batchWidth)
-	for first := 0; first < firstHinted; first += batchWidth {
+	w.missedTerms = w.missedTerms[:0]
+	firstRemaining := w.recoverPoints()
+	// The R points that do not fill a batch share the square roots of the missed keys.
+	firstHinted := max(firstRemaining, w.getFirstHintedTerm()/batchWidth*batchWidth)
+	for first := firstRemaining; first < firstHinted; first += batchWidth {
 		for _, next := range w.encodings[first+batchWidth : min(first+2*batchWidth, len(w.encodings))] {
 			prefetchLineAVX2(unsafe.Pointer(next))
+		}
+		for lane := 0; lane < batchWidth && w.commitmentHints == storeCommitmentHints; lane++ {
+			prefetchLineAVX2(unsafe.Pointer(w.getHint(first + lane)))
 		}
 		if !w.decompressPoints(&w.terms.points[first/batchWidth], w.encodings[first:][:batchWidth]) {
 			return false
 		}
+		for lane := 0; lane < batchWidth && w.commitmentHints == storeCommitmentHints; lane++ {
+			w.getHint(first+lane).storeLane(&w.x, lane)
+		}
 	}
-	w.missedTerms = w.missedTerms[:0]
 	for first := firstHinted; first < len(w.encodings); first += batchWidth {
 		if (first-firstHinted)%hintGroupSize == 0 {
-			w.loadHints(max(first, w.terms.firstWide), min(first+hintGroupSize, len(w.encodings)))
+			w.loadHints(max(first, w.getFirstHintedTerm()), min(first+hintGroupSize, len(w.encodings)))
 		}
 		w.applyHints(first, min(batchWidth, len(w.encodings)-first))
 	}
@@ -73,8 +94,18 @@ func (w *workspace) decompressTerms() bool {
 	return true
 }
 
-// getHint requires the term of a key.
+// getFirstHintedTerm returns the first term that may have a hint.
+func (w *workspace) getFirstHintedTerm() int {
+	if w.commitmentHints == loadCommitmentHints {
+		return 0
+	}
+	return w.terms.firstWide
+}
+
 func (w *workspace) getHint(term int) *hint {
+	if term < w.terms.firstWide {
+		return &hints[maphash.Bytes(keySeed, w.encodings[term][:])>>32%hintCount]
+	}
 	return &hints[w.keyHashes[term-w.terms.firstWide]>>32%hintCount]
 }
 
@@ -89,7 +120,7 @@ func (w *workspace) loadHints(first, end int) {
 
 // applyHints decompresses count terms of one batch, apart from those that it appends to missedTerms.
 func (w *workspace) applyHints(first, count int) {
-	for lane := max(0, w.terms.firstWide-first); lane < count; lane++ {
+	for lane := max(0, w.getFirstHintedTerm()-first); lane < count; lane++ {
 		x := w.getHint(first + lane)
 		w.x.setLane(lane, x[0].Load(), x[1].Load(), x[2].Load(), x[3].Load())
 	}
@@ -112,7 +143,7 @@ func (w *workspace) decompressMissed(terms []int) bool {
 	}
 	// An atomic store waits for all earlier stores, so the hints precede the copies, which miss the cache.
 	for lane, term := range terms {
-		if term >= w.terms.firstWide {
+		if term >= w.terms.firstWide || w.commitmentHints == storeCommitmentHints {
 			w.getHint(term).storeLane(&w.x, lane)
 		}
 	}
