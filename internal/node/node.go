@@ -267,7 +267,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	n.closers = append(n.closers, state.Close)
 	n.ledger = state.ledger
 	n.payments = payments.New(payments.Config{
-		Network: network, Ledger: n.ledger, Verifier: verifier, FS: storage.OSFS{}, Directory: n.home.GetPath(home.IndexDirectory),
+		Network: network, Ledger: n.ledger, Verifier: sigverify.NewRetaining(), FS: storage.OSFS{}, Directory: n.home.GetPath(home.IndexDirectory),
 		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, GetLimits: n.home.Epochs.GetLimits, Logger: n.logger,
 		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
 		OnPendingRead: func() { sendSignal(n.pendingSignal) }, ReplayHeapLimit: defaultHeapGoal,

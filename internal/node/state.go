@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
+	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -40,7 +41,7 @@ func openState(ctx context.Context, opened *home.Home, verifier chain.Verifier) 
 	state := &chainState{home: opened, verifier: verifier}
 	var err error
 	state.ledger, err = ledger.Open(ledger.Config{
-		Directory: opened.GetPath(home.LedgerDirectory), Network: opened.Network, Verifier: verifier,
+		Directory: opened.GetPath(home.LedgerDirectory), Network: opened.Network, Verifier: sigverify.New(),
 		GenesisAccounts: cancelAccountsWithContext(ctx, genesis.ReadAccounts(opened.GetPath(genesis.AccountsFileName), opened.Genesis.Accounts)),
 		GenesisCount:    opened.Genesis.Accounts.Count, BeforeFlush: state.syncStore, IsArchive: opened.Config.Storage.Archive,
 		OnDamagedSnapshot: func(cause error) {

@@ -112,7 +112,9 @@ func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) 
 	}
 	pending := append(r.listPendingPayloads(request.Parent), payloads...)
 	if len(payloads) == 0 {
-		return r.buildFromPool(pending, maxBytes)
+		built := r.buildFromPool(pending, maxBytes)
+		r.config.Application.AddCheckHints(built, r.core.GetDAG().Start.Rules, maxBytes)
+		return built
 	}
 	// A build empties the inbox, which may hold the forwards for the next own part.
 	if state.plannedRound == 0 {

@@ -229,14 +229,17 @@ func (r *Replica) prepareCheck(entry *payloadEntry) func() payloadCheck {
 			return payloadCheck{entry, true, payload, err}
 		}
 	}
-	check, encoded := r.config.Application.ValidatePayload, entry.encoded
+	check, encoded, rules := r.config.Application.ValidatePayload, entry.encoded, entry.header.Rules
 	if entry.isLogged {
 		check = r.config.Application.DecodePayload
-	} else if entry.header.Rules >= chain.RulesVersion1 {
+	} else if rules >= chain.RulesVersion1 {
 		check = r.config.Application.PrecheckPayload
 	}
 	return func() payloadCheck {
 		payload, err := check(encoded)
+		if err == nil && payload.GetMinRulesVersion() > rules {
+			err = fmt.Errorf("%w payload: its encoding needs rules version %d, but the block has %d", chain.ErrInvalid, payload.GetMinRulesVersion(), rules)
+		}
 		return payloadCheck{entry, false, payload, err}
 	}
 }

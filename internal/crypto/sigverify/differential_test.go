@@ -33,6 +33,7 @@ func runOnAllPaths(t *testing.T, test func(t *testing.T, verifier chain.Verifier
 			}
 			t.Run("without a key table", func(t *testing.T) { test(t, newKernelVerifier(set)) })
 			t.Run("with a key table", func(t *testing.T) { test(t, newTableVerifier(set)) })
+			t.Run("with root sums", func(t *testing.T) { test(t, newSummingVerifier(set)) })
 		})
 	}
 }
@@ -41,7 +42,7 @@ func runOnAllPaths(t *testing.T, test func(t *testing.T, verifier chain.Verifier
 func listVerifiers() []chain.Verifier {
 	verifiers := []chain.Verifier{NewPortable(), getBatchFunction(NewPortable()), New()}
 	for _, set := range simd.ListSupported() {
-		verifiers = append(verifiers, newKernelVerifier(set), newTableVerifier(set))
+		verifiers = append(verifiers, newKernelVerifier(set), newTableVerifier(set), newSummingVerifier(set))
 	}
 	return verifiers
 }

@@ -149,6 +149,8 @@ func TestStructuredBatchesMatchTheReference(t *testing.T) {
 	verifiers := map[string]chain.Verifier{portableName: getBatchFunction(NewPortable())}
 	for _, set := range simd.ListSupported() {
 		verifiers[string(set)] = getBatchFunction(newVectorVerifier(set))
+		verifiers[string(set)+" with root sums"] = newSummingVerifier(set)
+		verifiers[string(set)+" that retains points"] = batchFunction(set.NewRetainingBatchFunction())
 		verifiers[string(set)+" with all keys fixed"] = getBatchFunction(newVectorVerifier(set, fixedKeys...))
 		verifiers[string(set)+" with some keys fixed"] = getBatchFunction(newVectorVerifier(set, fixedKeys[10:60]...))
 	}

@@ -21,7 +21,7 @@ import (
 //	account: varint 0 and the 32-byte address, or varint index+1
 //
 // Version 2 has the bodies of transfer.CompactCodec. In version 1, which rules versions 0 and 1
-// use, a body is the amount (varint), the nonce (varint) and the signature.
+// use, a body is the amount (varint), the nonce (varint) and the signature. Version 3 adds root sums to version 2 (root_sums.go).
 //
 // An index is valid only if its account existed at the last checkpoint, which
 // all validators of an era have executed. The address form is always valid.
@@ -191,8 +191,11 @@ func parseEntries(encoded []byte) ([]Entry, error) {
 	}
 	reader := codec.NewReader(encoded)
 	version, count := reader.ReadUint8(), int(reader.ReadUint16())
-	if version != noncePayloadVersion && version != payloadVersion {
-		reader.Failf("version is %d, expected %d or %d", version, noncePayloadVersion, payloadVersion)
+	if version < noncePayloadVersion || version > summedPayloadVersion {
+		reader.Failf("version is %d, expected %d to %d", version, noncePayloadVersion, summedPayloadVersion)
+	}
+	if version == summedPayloadVersion {
+		skipRootSums(reader, count)
 	}
 	if count == 0 || count*minEntrySize > reader.Len() {
 		reader.Failf("entry count is %d, expected 1 to %d for %d bytes", count, reader.Len()/minEntrySize, len(encoded))
@@ -205,7 +208,7 @@ func parseEntries(encoded []byte) ([]Entry, error) {
 		entry := &entries[index]
 		entry.SenderIndex = readAccount(reader, &entry.Sender)
 		entry.RecipientIndex = readAccount(reader, &entry.Recipient)
-		if version == payloadVersion {
+		if version != noncePayloadVersion {
 			bodies.ReadBody(reader, &entry.Transfer)
 		} else {
 			readNonceBody(reader, &entry.Transfer)

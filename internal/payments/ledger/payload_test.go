@@ -132,6 +132,8 @@ func FuzzPayload(f *testing.F) {
 	l.config.Verifier = acceptingVerifier{}
 	unsigned := transfer.Transfer{Sender: getTestAddress(0), Recipient: getTestAddress(70), Amount: 2000, ExpiresAt: transfer.MaxExpiry, MaxFee: 1}
 	f.Add(buildTestPayload(f, l, unsigned, unsigned).GetBytes())
+	f.Add(slices.Concat([]byte{summedPayloadVersion, 0, 32, 0, 1}, make([]byte, 512),
+		buildTestPayload(f, l, slices.Repeat([]transfer.Transfer{unsigned}, 32)...).GetBytes()[payloadHeaderSize:]))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := l.DecodePayload(encoded)
 		if err != nil {
@@ -139,6 +141,9 @@ func FuzzPayload(f *testing.F) {
 			return
 		}
 		reencoded := slices.Clone(encoded[:min(len(encoded), payloadHeaderSize)])
+		if rootSums := decoded.(*Payload).getRootSums(); rootSums != nil {
+			reencoded = slices.Clone(encoded[:rootSumsOffset+len(rootSums)])
+		}
 		var bodies transfer.CompactCodec
 		for _, entry := range decoded.(*Payload).GetEntries() {
 			reencoded = appendEntry(reencoded, &entry, &bodies)

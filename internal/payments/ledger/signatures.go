@@ -71,25 +71,15 @@ func (l *Ledger) checkSignatures(payload *Payload) {
 	if payload.signatures.verdict.Load() != signaturesUnchecked {
 		return
 	}
-	batch := signatureBatches.Get().(*signatureBatch)
-	defer signatureBatches.Put(batch)
-	entries := payload.entries
-	entryCount := len(entries)
-	batch.checks = slices.Grow(batch.checks[:0], entryCount)
-	batch.messages = slices.Grow(batch.messages[:0], entryCount)[:entryCount]
-	defer clear(batch.checks[:entryCount])
 	var isVerified []bool
 	isValid := payload.signatures.isValid
 	if l.findVerified != nil {
-		isVerified = l.findVerified(entries)
-	}
-	for index := range entries {
-		if entry := &entries[index]; (isVerified == nil || !isVerified[index]) && (isValid == nil || !isValid[index]) {
-			batch.checks = append(batch.checks, entry.FillSignatureCheck(entry.ID, &batch.messages[index]))
-		}
+		isVerified = l.findVerified(payload.entries)
 	}
 	verdict := signaturesInvalid
-	if l.config.Verifier.VerifyAll(batch.checks) {
+	if l.verifyEntries(payload, func(index int) bool {
+		return (isVerified != nil && isVerified[index]) || (isValid != nil && isValid[index])
+	}) {
 		verdict = signaturesValid
 	}
 	payload.signatures.verdict.Store(verdict)

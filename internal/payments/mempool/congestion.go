@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
@@ -85,7 +86,7 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	share := max(1+blockCapacity/c.validatorCount, removedCount*c.payloadLimit/max(1, executedBytes))
 
 	for _, payload := range unexecuted {
-		pushHistory(sizes[:], len(payload.GetBytes()))
+		pushHistory(sizes[:], payload.(*ledger.Payload).GetSizeWithoutRootSums())
 	}
 	lastSize := sizes[historyBlocks-1]
 	slices.Sort(sizes[:])

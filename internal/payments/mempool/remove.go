@@ -67,7 +67,7 @@ func (p *Pool) RemoveExecuted(commit *chain.Commit, payload *ledger.Payload, out
 			}
 		}
 	}
-	p.congestion.recordBlock(len(payload.GetBytes()), len(removals), &p.clock)
+	p.congestion.recordBlock(payload.GetSizeWithoutRootSums(), len(removals), &p.clock)
 	return p.removeUnfunded(p.followEpoch(p.removeExpired(removals)))
 }
 

@@ -16,6 +16,8 @@ var ErrSnapshotUnavailable = errors.New("snapshot unavailable")
 type Payload interface {
 	// GetBytes returns the encoding that the block commits to.
 	GetBytes() []byte
+	// GetMinRulesVersion returns the first rules version under which a block may have this encoding.
+	GetMinRulesVersion() chain.RulesVersion
 	// AdoptCommit states the certified or stored commit of the payload's block, so that execution
 	// can omit the signature checks.
 	AdoptCommit(commit *chain.Commit)
@@ -52,6 +54,9 @@ type Executor interface {
 	// signatures. Its size differs from their sum by at most MaxJoinOverhead for each part. The result is the one that
 	// PrecheckPayload gives for its bytes, and an error wraps chain.ErrInvalid. Any goroutine may call it.
 	JoinPayloads(parts ...Payload) (Payload, error)
+	// AddCheckHints may extend the bytes of a result of BuildPayload, up to maxBytes, by data that shortens the signature checks of
+	// a block of rules. Nothing else may have used built, and it cannot be a part afterwards.
+	AddCheckHints(built Payload, rules chain.RulesVersion, maxBytes int)
 	// CheckSignatures makes the signature checks of payload ahead of Execute or Speculate, or beside them. They run only once.
 	CheckSignatures(payload Payload)
 	// Execute applies the block at the height after GetLastCommit. It returns the

@@ -43,6 +43,17 @@ func NewPayload(entries ...string) *Payload {
 // GetBytes implements application.Payload.
 func (p *Payload) GetBytes() []byte { return p.encoded }
 
+// Version3Prefix starts the first entry of a payload that is valid only from rules version 3 on.
+const Version3Prefix = "version-3-"
+
+// GetMinRulesVersion implements application.Payload.
+func (p *Payload) GetMinRulesVersion() chain.RulesVersion {
+	if len(p.Entries) != 0 && strings.HasPrefix(p.Entries[0], Version3Prefix) {
+		return chain.RulesVersion3
+	}
+	return chain.RulesVersion0
+}
+
 // AdoptCommit implements application.Payload.
 func (p *Payload) AdoptCommit(commit *chain.Commit) {
 	p.isTrusted = commit.OutcomeRoot != computeOutcomeRoot(commit.BlockID, make([]byte, len(p.Entries)))
@@ -170,6 +181,9 @@ func (a *Application) DecodePayload(encoded []byte) (application.Payload, error)
 	}
 	return &Payload{Entries: entries, encoded: encoded}, nil
 }
+
+// AddCheckHints implements application.Executor. This application has none.
+func (a *Application) AddCheckHints(application.Payload, chain.RulesVersion, int) {}
 
 // PrecheckPayload implements application.Executor.
 func (a *Application) PrecheckPayload(encoded []byte) (application.Payload, error) {

@@ -24,13 +24,12 @@ var hints [hintCount]hint
 // hint is the little-endian words of a coordinate.
 type hint [4]atomic.Uint64
 
-// commitmentHintUse says whether the R points of a batch use the hints, as its keys always do.
+// commitmentHintUse says whether the R points of a batch use the hints, as its keys always do. With 0 they do not.
 type commitmentHintUse uint8
 
 const (
-	ignoreCommitmentHints commitmentHintUse = iota
 	// storeCommitmentHints is for signatures that this node may put into a payload, and loadCommitmentHints for its root sums.
-	storeCommitmentHints
+	storeCommitmentHints commitmentHintUse = iota + 1
 	loadCommitmentHints
 )
 

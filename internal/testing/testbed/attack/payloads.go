@@ -11,8 +11,12 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
-// payloadHeaderSize covers the version byte and the 16-bit entry count of a ledger payload.
-const payloadHeaderSize = 3
+const (
+	// payloadHeaderSize covers the version byte and the 16-bit entry count of a ledger payload.
+	payloadHeaderSize = 3
+	// plainPayloadVersion has no root sums, so its signatures take the longest to check.
+	plainPayloadVersion = 2
+)
 
 // payloadForger builds the payloads of hostile leaders from honest ones.
 type payloadForger struct {
@@ -41,7 +45,7 @@ func (f *payloadForger) repeatEntries(payload application.Payload, entryCount, m
 		return nil
 	}
 	entries := decoded.GetEntries()[:min(entryCount, len(decoded.GetEntries()))]
-	encoded, count := append(make([]byte, 0, maxBytes+ledger.MaxEntrySize), payload.GetBytes()[:payloadHeaderSize]...), 0
+	encoded, count := append(make([]byte, 0, maxBytes+ledger.MaxEntrySize), plainPayloadVersion, 0, 0), 0
 	for bodies := new(transfer.CompactCodec); count < math.MaxUint16; count++ {
 		entry := &entries[count%len(entries)]
 		longer := appendAccount(appendAccount(encoded, entry.SenderIndex, entry.Sender), entry.RecipientIndex, entry.Recipient)
