@@ -94,7 +94,7 @@ func (s *service) submitAndWait(ctx context.Context, request *api.SubmitRequest)
 }
 
 // resultQueue carries results from the backend to the goroutine that writes a
-// stream. Results that arrive during a write share the next message.
+// stream. Results that arrive during a write share the next message, as do those that scheduleWrite postpones.
 type resultQueue struct {
 	call *call
 	// lease holds unwrittenBytes, if they exceed smallMessageBytes.
@@ -112,6 +112,7 @@ type resultQueue struct {
 	provisional    []*bulrushv1.ProvisionalResult
 	unwrittenBytes int64
 	isClosed       bool
+	coalescing     coalescingState
 }
 
 type taggedResult struct {
@@ -119,8 +120,9 @@ type taggedResult struct {
 	result api.Result
 }
 
-func (q *resultQueue) pushResults(firstTag uint64, results []api.Result) {
-	q.undecidedCount.Add(-int64(len(results)))
+// pushResults takes results of a request that arrived when finalHeight was final at its threshold.
+func (q *resultQueue) pushResults(firstTag uint64, finalHeight chain.Height, results []api.Result) {
+	undecidedCount := q.undecidedCount.Add(-int64(len(results)))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
@@ -132,7 +134,7 @@ func (q *resultQueue) pushResults(firstTag uint64, results []api.Result) {
 	}
 	q.call.handler.counters.queuedResults.Add(int64(len(results)))
 	q.addUnwrittenBytes(computeQueuedBytes(q.results[len(q.results)-len(results):]))
-	q.wakeWriter()
+	q.scheduleWrite(results, finalHeight, undecidedCount)
 }
 
 func (q *resultQueue) wakeWriter() {
@@ -177,6 +179,7 @@ func (q *resultQueue) takeAll(isLast bool) []taggedResult {
 	defer q.mutex.Unlock()
 	results := q.results
 	q.results, q.isClosed = nil, isLast
+	q.coalescing.recordWrite(len(results))
 	q.call.handler.counters.queuedResults.Add(-int64(len(results)))
 	return results
 }
@@ -273,14 +276,14 @@ func (s *service) serveSubmissions(ctx context.Context, receive func() (*bulrush
 			return err
 		}
 		queue.proofs.setRequested(message.GetWithSummitProofs(), request.Threshold)
-		firstTag := message.GetFirstTag()
+		firstTag, finalHeight := message.GetFirstTag(), s.backend.GetFinalHeight(request.Threshold)
 		if message.GetWithProvisionalResults() && !current.isJSON {
 			request.DeliverProvisional = func(results []api.ProvisionalResult) { queue.pushProvisional(firstTag, results) }
 		}
 		if queue.undecidedCount.Add(int64(len(transfers))) > MaxUndecidedPerStream || current.task.GetWaitTime() > maxSubmissionWait {
-			queue.pushResults(firstTag, buildOverloadResults(len(transfers)))
+			queue.pushResults(firstTag, finalHeight, buildOverloadResults(len(transfers)))
 		} else {
-			s.backend.Submit(ctx, request, func(results []api.Result) { queue.pushResults(firstTag, results) })
+			s.backend.Submit(ctx, request, func(results []api.Result) { queue.pushResults(firstTag, finalHeight, results) })
 		}
 	}
 }
