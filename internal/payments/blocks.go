@@ -41,6 +41,10 @@ type orderedBlock struct {
 	tree *transfer.Tree
 	// commit is a copy for results, so that they do not keep the block in memory.
 	commit *chain.Commit
+
+	fingerprintsOnce sync.Once
+	// fingerprints is built for the first search.
+	fingerprints []byte
 }
 
 func buildHeader(block *chain.Block, commit chain.Commit) api.Block {

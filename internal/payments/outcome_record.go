@@ -24,12 +24,30 @@ const (
 	minRecordedOutcomes = 128
 )
 
+func appendFingerprints(buffer []byte, ids []chain.Hash) []byte {
+	for index := range ids {
+		buffer = append(buffer, ids[index][:fingerprintSize]...)
+	}
+	return buffer
+}
+
+// findFingerprint returns the first index from firstIndex on at which fingerprints has that of id, or -1.
+func findFingerprint(fingerprints []byte, id *chain.Hash, firstIndex int) int {
+	for offset := firstIndex * fingerprintSize; offset < len(fingerprints); offset++ {
+		distance := bytes.Index(fingerprints[offset:], id[:fingerprintSize])
+		if distance < 0 {
+			break
+		}
+		if offset += distance; offset%fingerprintSize == 0 {
+			return offset / fingerprintSize
+		}
+	}
+	return -1
+}
+
 func buildOutcomeRecord(block *orderedBlock, tree *transfer.Tree) *chunkstore.Record {
 	commit := &block.header.Commit
-	directory := commit.Append(make([]byte, 0, chain.MaxCommitSize+fingerprintSize*len(block.ids)))
-	for index := range block.ids {
-		directory = append(directory, block.ids[index][:fingerprintSize]...)
-	}
+	directory := appendFingerprints(commit.Append(make([]byte, 0, chain.MaxCommitSize+fingerprintSize*len(block.ids))), block.ids)
 	return &chunkstore.Record{
 		Height: commit.Height, CommitHash: commit.ComputeHash(), Directory: directory,
 		ChunkCount: (len(block.ids) + outcomesPerChunk - 1) / outcomesPerChunk,
@@ -90,16 +108,11 @@ func (s *Service) searchOutcomeRecord(height chain.Height, searches []*transferS
 
 // searchOutcomeChunks reads each chunk that has the fingerprint of search.id, until one has the id.
 func (s *Service) searchOutcomeChunks(record *chunkstore.Reader, commit *chain.Commit, fingerprints []byte, search *transferSearch) error {
-	for offset := 0; offset < len(fingerprints) && !search.isFound(); {
-		distance := bytes.Index(fingerprints[offset:], search.id[:fingerprintSize])
-		if distance < 0 {
+	for index := 0; !search.isFound(); {
+		if index = findFingerprint(fingerprints, &search.id, index); index < 0 {
 			break
 		}
-		if offset += distance; offset%fingerprintSize != 0 {
-			offset++
-			continue
-		}
-		chunkIndex := offset / fingerprintSize / outcomesPerChunk
+		chunkIndex := index / outcomesPerChunk
 		encoded, err := record.ReadChunk(chunkIndex)
 		if err != nil {
 			return err
@@ -116,7 +129,7 @@ func (s *Service) searchOutcomeChunks(record *chunkstore.Reader, commit *chain.C
 				search.result.Inclusion = api.Inclusion{Commit: commit, Path: append(subtree.GetPath(position), chunk.path...)}
 			}
 		}
-		offset = (chunkIndex + 1) * outcomesPerChunk * fingerprintSize
+		index = (chunkIndex + 1) * outcomesPerChunk
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package payments
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -40,8 +39,6 @@ func (t *transferSearch) needsIndex() bool {
 	return !t.isFound() && errors.Is(t.err, errIndexIncomplete)
 }
 
-func (t *transferSearch) compareID(id *chain.Hash) int { return bytes.Compare(t.id[:], id[:]) }
-
 func failSearches(searches []*transferSearch, err error) {
 	for _, search := range searches {
 		search.err = cmp.Or(search.err, err)
@@ -51,7 +48,7 @@ func failSearches(searches []*transferSearch, err error) {
 // findTransfers searches the executed blocks up to through, without waiting for the index, and loads each block at most
 // once. It calls beginStep before each read of the index or of a block, and stops at that function's first error.
 func (s *Service) findTransfers(searches []*transferSearch, through chain.Height, beginStep func() error) error {
-	searches = slices.SortedFunc(slices.Values(searches), func(a, b *transferSearch) int { return a.compareID(&b.id) })
+	searches = slices.Clone(searches)
 	for _, search := range searches {
 		search.err = nil
 	}
@@ -116,7 +113,6 @@ func (s *Service) searchIndexedBlocks(searches []*transferSearch, searched chain
 	return nil
 }
 
-// searchBlock takes searches in the order of their ids.
 func (s *Service) searchBlock(height chain.Height, searches []*transferSearch) {
 	if s.searchOutcomeRecord(height, searches) {
 		return
@@ -128,12 +124,13 @@ func (s *Service) searchBlock(height chain.Height, searches []*transferSearch) {
 	}
 }
 
-// searchIDs takes searches in the order of their ids.
 func (b *orderedBlock) searchIDs(searches []*transferSearch) {
-	for index := range b.ids {
-		position, _ := slices.BinarySearchFunc(searches, &b.ids[index], (*transferSearch).compareID)
-		for ; position < len(searches) && searches[position].id == b.ids[index]; position++ {
-			if search := searches[position]; !search.isFound() {
+	b.fingerprintsOnce.Do(func() { b.fingerprints = appendFingerprints(make([]byte, 0, fingerprintSize*len(b.ids)), b.ids) })
+	for _, search := range searches {
+		for index := 0; !search.isFound(); index++ {
+			if index = findFingerprint(b.fingerprints, &search.id, index); index < 0 {
+				break
+			} else if b.ids[index] == search.id {
 				search.result = b.buildResult(uint32(index), search.withInclusion)
 			}
 		}

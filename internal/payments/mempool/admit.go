@@ -58,7 +58,7 @@ type Submission struct {
 }
 
 // Admit checks the transfers, queues those that pass and returns one decision for each. A transfer that the
-// pool would refuse in its present state costs no signature check. It is safe for concurrent use.
+// pool would refuse in its present state costs no signature check, and a resend or the refusal of a full pool reads no account. It is safe for concurrent use.
 func (p *Pool) Admit(submission Submission) []Decision {
 	decisions := make([]Decision, len(submission.Transfers))
 	chunkSize := min(len(decisions), admissionChunkSize)
@@ -68,6 +68,10 @@ func (p *Pool) Admit(submission Submission) []Decision {
 	}
 	for chunk.firstIndex = 0; chunk.firstIndex < len(decisions); chunk.firstIndex += chunkSize {
 		chunk.beginChunk(decisions[chunk.firstIndex:min(chunk.firstIndex+chunkSize, len(decisions))])
+		if chunk.decideAll() == 0 {
+			continue
+		}
+		chunk.readAccounts()
 		if undecidedCount := chunk.decideAll(); undecidedCount > 0 {
 			if !p.config.Budget.Run(submission.ConnectionID, undecidedCount, chunk.verifyTransfers) {
 				chunk.refuseUndecided(api.ReasonOverloaded)
@@ -79,8 +83,8 @@ func (p *Pool) Admit(submission Submission) []Decision {
 	return decisions
 }
 
-// admission decides one chunk of a submission at a time. decideAll runs twice: before
-// the signature check it only refuses, and afterwards it also inserts.
+// admission decides one chunk of a submission at a time. decideAll runs before the accounts are read,
+// before the signature check and after it. Only the last run inserts.
 type admission struct {
 	*Submission
 	pool *Pool
@@ -92,12 +96,13 @@ type admission struct {
 	transfers []*transfer.Transfer
 	keys      []transfer.Key
 	statuses  []replay.Status
-	accounts  []ledger.TransferAccounts
+	// accounts is nil until readAccounts.
+	accounts []ledger.TransferAccounts
 	// state belongs to statuses. The accounts are at least as recent.
 	state ledger.ReplayState
 	// ledgerReason is set if the ledger can take no transfer.
 	ledgerReason api.Reason
-	// plannedCount counts the transfers that passed the first run.
+	// plannedCount counts the transfers that passed the second run.
 	plannedCount int
 	// These are the buffers of verifyTransfers.
 	checks   []chain.SignatureCheck
@@ -115,16 +120,24 @@ func (a *admission) beginChunk(decisions []Decision) {
 	for index, offered := range a.transfers {
 		decisions[index].ID, a.keys = ids[index], append(a.keys, offered.GetKey(ids[index]))
 	}
+	a.accounts = nil
 	a.readLedger()
 }
 
 func (a *admission) readLedger() {
 	config := &a.pool.config
 	a.statuses, a.state = config.Ledger.LookupKeys(a.keys)
-	a.accounts, a.ledgerReason = config.Ledger.FindAccounts(a.transfers), ""
-	if a.state.Time == 0 && config.Network.Parameters.Rules < chain.RulesVersion2 {
+	if a.ledgerReason = ""; a.state.Time == 0 && config.Network.Parameters.Rules < chain.RulesVersion2 {
 		a.ledgerReason = api.ReasonUpgrading
 	}
+	if a.accounts != nil {
+		a.readAccounts()
+	}
+}
+
+func (a *admission) readAccounts() {
+	config := &a.pool.config
+	a.accounts = config.Ledger.FindAccounts(a.transfers)
 	// FindAccounts reports a failure as a lack of accounts.
 	if a.accounts[0].SenderIndex == ledger.NoAccount {
 		if _, err := config.Ledger.GetAccount(a.transfers[0].Sender); err != nil {
@@ -194,7 +207,7 @@ func (a *admission) decideTransfer(index int) (Verdict, api.Reason) {
 	case offered.IsExpired(a.state.Time):
 		return a.decideExpired(index), ""
 	}
-	if reason := cmp.Or(a.RefusalReason, a.ledgerReason, a.checkFields(index)); reason != "" {
+	if reason := cmp.Or(a.RefusalReason, a.ledgerReason, a.checkFields(offered)); reason != "" {
 		return VerdictRefused, reason
 	}
 	owner := pool.senders[offered.Sender]
@@ -202,8 +215,15 @@ func (a *admission) decideTransfer(index int) (Verdict, api.Reason) {
 	if owner != nil {
 		held = *owner
 	}
-	isOverdraft, reason := pool.checkFunds(&held.reservation, offered.Amount, a.accounts[index].SenderSpendable)
 	switch {
+	case a.accounts != nil:
+	case a.hasSpace(held.entryCount):
+		return verdictUndecided, ""
+	default:
+		return VerdictRefused, api.ReasonOverloaded
+	}
+	isOverdraft, reason := pool.checkFunds(&held.reservation, offered.Amount, a.accounts[index].SenderSpendable)
+	switch reason = cmp.Or(a.checkAccounts(index), reason); {
 	case reason != "":
 		return VerdictRefused, reason
 	case !a.hasSpace(held.entryCount):
@@ -233,14 +253,21 @@ func (a *admission) decideExpired(index int) Verdict {
 	}
 }
 
-// checkFields returns the reason why no block could order the transfer with any balance, or "".
-func (a *admission) checkFields(index int) api.Reason {
-	offered, accounts := a.transfers[index], &a.accounts[index]
+// checkFields returns the reason why no block could order the transfer with any accounts, or "".
+func (a *admission) checkFields(offered *transfer.Transfer) api.Reason {
 	switch {
 	case offered.MaxFee < a.pool.fee.Load():
 		return api.ReasonFeeTooLow
 	case offered.IsEarly(a.state.Time, a.pool.clock.windowSeconds):
 		return api.ReasonNotYetValid
+	default:
+		return ""
+	}
+}
+
+// checkAccounts returns the reason why no block could order the transfer with any balance, or "".
+func (a *admission) checkAccounts(index int) api.Reason {
+	switch accounts := &a.accounts[index]; {
 	case accounts.SenderIndex == ledger.NoAccount:
 		return api.ReasonUnknownSender
 	case accounts.RecipientIndex == ledger.NoAccount && a.HasHexRecipient != nil && a.HasHexRecipient[a.firstIndex+index]:
