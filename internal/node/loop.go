@@ -43,6 +43,7 @@ func (n *node) runLoop(ctx context.Context) error {
 		}
 		n.mesh.Flush()
 		n.events.updateStaleness()
+		n.payments.RecordLag(n.replica.EstimateLag())
 		if n.replica.GetScheduler().GetStats(scheduler.ClassStoredPayload).QueuedCount != 0 {
 			// This wakes the catch-up server, which reads those payloads.
 			sendSignal(n.events.certificateSignal)

@@ -23,10 +23,15 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		deliver: deliver, threshold: request.Threshold, withInclusion: request.WithInclusion, clientHash: api.GetClientHash(request.ConnectionID),
 		deliverProvisional: request.DeliverProvisional, verifiesProofs: api.VerifiesProofs(ctx),
 	}
+	refusalReason := cmp.Or(unavailableReason, current.refusalReason, current.getLimitReason(owner))
+	isRedirected := refusalReason == "" && s.redirects.isRedirected(owner.clientHash, request.Transfers)
+	if isRedirected {
+		refusalReason = api.ReasonOverloaded
+	}
 	var results []api.Result
 	decisions := s.pool.Admit(mempool.Submission{
 		Transfers: request.Transfers, HasHexRecipient: request.HasHexRecipient, ConnectionID: request.ConnectionID,
-		RefusalReason: cmp.Or(unavailableReason, current.refusalReason, current.getLimitReason(owner)),
+		RefusalReason: refusalReason,
 		OnWait:        quota.GetTask(ctx).ExcludeWait,
 		OnQueued: func(index int, id chain.Hash) {
 			if unavailableReason != "" {
@@ -42,6 +47,9 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		switch decision := &decisions[index]; decision.Verdict {
 		case mempool.VerdictQueued:
 		case mempool.VerdictRefused:
+			if isRedirected && decision.Reason == api.ReasonOverloaded {
+				s.redirects.recordRedirect(owner.clientHash, &request.Transfers[index])
+			}
 			results = append(results, buildAttemptResult(index, decision.ID, api.StatusRefused, decision.Reason))
 		default:
 			added := &settlement{

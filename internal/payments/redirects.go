@@ -1,0 +1,73 @@
+package payments
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+)
+
+const (
+	// A lag above maxToleratedLag delays a transfer by more than a retry at another node does.
+	maxToleratedLag = 350 * time.Millisecond
+	// A larger lag causes redirects for twice its time, up to maxRedirectDuration, because it usually recurs.
+	maxRedirectDuration = 2 * time.Second
+	// In a network with fewer than minRedirectValidators, a lagging validator soon proposes its transfers itself.
+	minRedirectValidators = 16
+	// A client has returnTimeout to resend a redirected transfer. It then gets no redirect for exemptionDuration.
+	returnTimeout, exemptionDuration = 4 * time.Second, 30 * time.Second
+	// redirectBucketCount bounds the memory for clients. The clients of one bucket share their state.
+	redirectBucketCount = 256
+)
+
+// redirector makes a lagging validator refuse new transfers, which are final sooner through another node, and which
+// would add to its lag. A client that resends a refused one here has no other node, and is served
+// (journal/decisions/simple-clients.md). It is safe for concurrent use.
+type redirector struct {
+	// startTime is the origin of all times. redirectUntil holds a time.Duration.
+	startTime     time.Time
+	redirectUntil atomic.Int64
+
+	mutex   sync.Mutex
+	clients [redirectBucketCount]redirectedClient
+}
+
+type redirectedClient struct {
+	// signature belongs to one redirected transfer. Another may replace it from replaceAt on.
+	signature              chain.Signature
+	replaceAt, exemptUntil time.Duration
+}
+
+// RecordLag takes each result of replica.Replica.EstimateLag. Only one goroutine may call it.
+func (s *Service) RecordLag(lag time.Duration) {
+	if state := &s.redirects; lag > maxToleratedLag && s.config.Network.GetLatest().Validators.Len() >= minRedirectValidators {
+		state.redirectUntil.Store(max(state.redirectUntil.Load(), int64(time.Since(state.startTime)+min(2*lag, maxRedirectDuration))))
+	}
+}
+
+// isRedirected reports whether the node refuses those of transfers that are new.
+func (r *redirector) isRedirected(clientHash uint64, transfers []transfer.Transfer) bool {
+	now := time.Since(r.startTime)
+	if int64(now) >= r.redirectUntil.Load() {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	client := &r.clients[clientHash%redirectBucketCount]
+	if slices.ContainsFunc(transfers, func(offered transfer.Transfer) bool { return offered.Signature == client.signature }) {
+		*client = redirectedClient{exemptUntil: now + exemptionDuration}
+	}
+	return now >= client.exemptUntil
+}
+
+// recordRedirect follows the refusal of refused.
+func (r *redirector) recordRedirect(clientHash uint64, refused *transfer.Transfer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if client, now := &r.clients[clientHash%redirectBucketCount], time.Since(r.startTime); now >= client.replaceAt {
+		client.signature, client.replaceAt = refused.Signature, now+returnTimeout
+	}
+}
