@@ -1,0 +1,86 @@
+package payments
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/payments/mempool/pooltest"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/testing/memfs"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
+)
+
+func runRedirectingNode(t *testing.T, validatorCount int, test func(*testing.T, *testNode)) {
+	testutil.RunInBubble(t, func(t *testing.T) {
+		node := &testNode{tb: t, network: pooltest.NewNetwork(t, validatorCount), fileSystem: memfs.New(1)}
+		node.openNode()
+		defer node.closeNode()
+		node.appendTransfers()
+		test(t, node)
+	})
+}
+
+// expectAdmission submits offered from the address with clientHash, and checks whether the pool has it afterwards.
+func (n *testNode) expectAdmission(isExpected bool, clientHash uint64, offered transfer.Transfer) {
+	n.tb.Helper()
+	pending := n.submitRequest(n.tb.Context(), api.SubmitRequest{
+		Transfers: []transfer.Transfer{offered}, Threshold: 33, Timeout: time.Minute, ConnectionID: api.BuildConnectionID(clientHash, offered.PaymentID),
+	})
+	if isQueued, _ := n.pool.Contains(pooltest.GetID(offered)); isQueued != isExpected {
+		n.tb.Fatalf("the admission of payment %d is %t, expected %t", offered.PaymentID, isQueued, isExpected)
+	} else if !isQueued {
+		pending.expectResult(api.StatusRefused, api.ReasonOverloaded)
+	}
+}
+
+func TestLaggingValidatorRefusesOnlyNewTransfers(t *testing.T) {
+	runRedirectingNode(t, minRedirectValidators, func(_ *testing.T, node *testNode) {
+		transfers := pooltest.NewSequence(1, 0, 4)
+		node.appendTransfers(transfers[0])
+		node.reportFinal(33)
+		node.RecordLag(maxToleratedLag)
+		node.expectAdmission(true, 1, transfers[1])
+
+		node.RecordLag(time.Hour)
+		node.RecordLag(0)
+		node.expectAdmission(false, 1, transfers[2])
+		node.submitTransfers(33, transfers[0]).expectResult(api.StatusFinal, "")
+		queued := node.submitTransfers(33, transfers[1])
+		node.appendOwnBlock()
+		node.reportFinal(33)
+		queued.expectResult(api.StatusFinal, "")
+
+		time.Sleep(maxRedirectDuration)
+		node.expectAdmission(true, 1, transfers[3])
+	})
+}
+
+func TestLaggingValidatorServesAClientWithoutAnotherNode(t *testing.T) {
+	for _, retryDelay := range []time.Duration{0, retryDelay, 2 * returnTimeout} {
+		runRedirectingNode(t, minRedirectValidators, func(_ *testing.T, node *testNode) {
+			transfers := pooltest.NewSequence(1, 0, 6)
+			node.RecordLag(time.Second)
+			node.expectAdmission(false, 1, transfers[0])
+			node.expectAdmission(false, 1, transfers[1])
+			time.Sleep(retryDelay)
+			node.RecordLag(time.Second)
+			for _, offered := range transfers[:3] {
+				node.expectAdmission(true, 1, offered)
+			}
+			node.expectAdmission(false, 2, transfers[3])
+
+			time.Sleep(exemptionDuration)
+			node.RecordLag(time.Second)
+			node.expectAdmission(false, 1, transfers[4])
+			node.expectAdmission(true, 1, transfers[4])
+		})
+	}
+}
+
+func TestValidatorOfASmallNetworkRefusesNothingForItsLag(t *testing.T) {
+	runRedirectingNode(t, minRedirectValidators-1, func(_ *testing.T, node *testNode) {
+		node.RecordLag(time.Hour)
+		node.expectAdmission(true, 1, pooltest.NewTransfer(1, 0, 1, 0))
+	})
+}
