@@ -50,7 +50,7 @@ type NodeStatus struct {
 	QuorumWeight Weight
 	// TotalWeight is the weight of all validators.
 	TotalWeight Weight
-	// MissingValidators are the validators that are unreachable, banned or not signing.
+	// MissingValidators are the validators that are unreachable, banned or not signing. An observer without a recent certificate omits those that it has not dialed.
 	MissingValidators []ValidatorIndex
 
 	// CatchUp is nil unless the node is catching up.
@@ -131,7 +131,7 @@ type Validator struct {
 	Version string `json:"version"`
 	// MaxRules is the highest rules version of the process that holds its lease, or 0 before its first lease.
 	MaxRules RulesVersion `json:"max_rules_version"`
-	// IsActive is set if it has signed a unit in the last few rounds.
+	// IsActive is set if it has signed a unit in the last few rounds. While the node reaches no quorum, it must reach the validator too.
 	IsActive bool `json:"is_active"`
 	// IsBanned is set once the chain has evidence against it.
 	IsBanned bool `json:"is_banned"`

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
@@ -18,7 +19,7 @@ const maxLoopSilence = 30 * time.Second
 
 // newHealthRoutes serves /healthz, which fails only if a restart could help, /readyz, which succeeds
 // while the node is current and can finalize a transfer, /readyz/voting, which also requires that it signs,
-// and /readyz/archive, which also requires that it serves every block of its range.
+// and /readyz/archive, which also requires that it serves every block and proof of its range.
 func (n *node) newHealthRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
 	for path, checkHealth := range map[string]func(context.Context) (bool, string){
@@ -60,6 +61,15 @@ func (n *node) checkArchive(ctx context.Context) (isComplete bool, text string) 
 	}
 	if missing := n.store.ListMissingHeights(); len(missing) != 0 {
 		return false, fmt.Sprintf("the archive lacks %d blocks, at heights %s", missing.CountHeights(), missing)
+	}
+	archived := n.store.GetArchiveRange()
+	if n.store.LacksWindowMargin() {
+		return false, fmt.Sprintf("the archive lacks blocks of the expiry window below height %d; list the next lower archive in storage.archive_sources", archived.First)
+	}
+	// Each proof of a past balance starts from an earlier state, and the activation state precedes them all.
+	if height, isMissing := n.ledger.FindMissingActivationState(); isMissing && n.store.OverlapsArchive(chain.HeightRange{First: height + 1, Last: height + 1}) {
+		return false, fmt.Sprintf("the archive lacks the state at height %d, so it proves no early balance or statement; "+
+			"stop the node and remove data/ledger, which it rebuilds if it has all blocks from height 1", height)
 	}
 	return n.checkReadiness(ctx)
 }

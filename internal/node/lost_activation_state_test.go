@@ -36,7 +36,18 @@ func (n *testNode) waitForSnapshot(t *testing.T, distance chain.Height) {
 	}
 }
 
-func TestKnownIssueArchiveThatRestoredASnapshotLacksTheActivationState(t *testing.T) {
+// requireRepairOfActivationState follows the advice of the readiness check at the running archive n.
+func (n *testNode) requireRepairOfActivationState(t *testing.T, stopNode func()) {
+	n.waitForMetricsPage(t, "/readyz/archive", http.StatusServiceUnavailable, "remove data/ledger")
+	testutil.CheckErrorContains(t, n.proveActivationState(t), "not supported")
+	stopNode()
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(n.directory, home.LedgerDirectory)))
+	n.startNode(t)
+	n.waitForMetricsPage(t, "/readyz/archive", http.StatusOK, "")
+	testutil.RequireNoError(t, n.proveActivationState(t))
+}
+
+func TestArchiveThatRestoredASnapshotIsReadyOnlyWithTheActivationState(t *testing.T) {
 	t.Parallel()
 	parameters := chain.GetDefaultParameters()
 	parameters.Rules, parameters.TransferFee, parameters.SnapshotInterval, parameters.EraRounds = chain.RulesVersion1, 0, 16, 8
@@ -53,12 +64,10 @@ func TestKnownIssueArchiveThatRestoredASnapshotLacksTheActivationState(t *testin
 	late.waitForMetricsPage(t, "/readyz", http.StatusOK, "")
 	stopLate()
 	late.settings.Storage.Archive, late.settings.Storage.ArchiveSources = true, []string{"http://" + source.settings.API.ListenAddress}
-	late.startNode(t)
-	late.waitForMetricsPage(t, "/readyz/archive", http.StatusOK, "")
-	testutil.ExpectFailure(t, "an archive passes as complete although it has not executed the blocks of its gap", func() error { return late.proveActivationState(t) })
+	late.requireRepairOfActivationState(t, late.startNode(t))
 }
 
-func TestKnownIssueArchiveWithADamagedActivationStatePassesAsComplete(t *testing.T) {
+func TestArchiveWithADamagedActivationStateIsReadyOnlyAfterARepair(t *testing.T) {
 	t.Parallel()
 	parameters := chain.GetDefaultParameters()
 	parameters.SnapshotInterval = 16
@@ -75,7 +84,5 @@ func TestKnownIssueArchiveWithADamagedActivationStatePassesAsComplete(t *testing
 	testutil.RequireNoError(t, err)
 	content[len(content)/2] ^= 1
 	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
-	archive.startNode(t)
-	archive.waitForMetricsPage(t, "/readyz/archive", http.StatusOK, "")
-	testutil.ExpectFailure(t, "one changed bit removes the activation state, and nothing rebuilds or reports it", func() error { return archive.proveActivationState(t) })
+	archive.requireRepairOfActivationState(t, archive.startNode(t))
 }

@@ -41,7 +41,7 @@ func (n *node) GetHistory() *membership.History { return n.home.Epochs.GetHistor
 
 // ListValidators implements api.MembershipBackend.
 func (n *node) ListValidators() api.ValidatorList {
-	views, checkpoint, history := n.getSnapshot().validators, n.store.GetLatestCheckpoint(), n.GetHistory()
+	isActive, checkpoint, history := n.listActiveValidators(n.getSnapshot()), n.store.GetLatestCheckpoint(), n.GetHistory()
 	start := history.GetLatest().Network.GetEraStart(checkpoint)
 	state := history.FindByEra(start.Era).State
 	validators := state.Network.Validators
@@ -56,7 +56,7 @@ func (n *node) ListValidators() api.ValidatorList {
 		standing := start.Standings[index]
 		validator := api.Validator{
 			Index: chain.ValidatorIndex(index), Name: member.Name, PublicKey: member.Key, Weight: member.Weight, MaxRules: start.Leases[index].MaxRules,
-			Version: n.mesh.GetVersion(member.Key), IsActive: index < len(views) && views[index].IsActive, IsBanned: standing.Banned, IsSuspended: standing.Suspension > 0,
+			Version: n.mesh.GetVersion(member.Key), IsActive: index < len(isActive) && isActive[index], IsBanned: standing.Banned, IsSuspended: standing.Suspension > 0,
 		}
 		validator.ProposedBlocks, validator.MissedTurns = n.turns.getCounts(member.Name)
 		list.Validators = append(list.Validators, validator)

@@ -28,7 +28,9 @@ type backend struct {
 // reachability is the signing weight that a node can exchange units with.
 type reachability struct {
 	reachableWeight chain.Weight
-	// missing lists all other validators, and missingByCause divides them.
+	// isCounted marks the validators of reachableWeight.
+	isCounted []bool
+	// missing lists the other validators, except those that an observer has not tried to reach. missingByCause divides them.
 	missing        []chain.ValidatorIndex
 	missingByCause map[absenceCause][]chain.ValidatorIndex
 }
@@ -59,10 +61,10 @@ func findAbsenceCause(view *replica.ValidatorView, isReachable bool) absenceCaus
 }
 
 // computeReachability counts, on a validator, those that respond and sign, itself included. An
-// observer connects to few validators, so it counts the signers of the latest certificate.
+// observer connects to few validators, so it counts the signers of the latest certificate. Without a recent one, it can judge only those that it has dialed.
 func (n *node) computeReachability(current *snapshot, peers []mesh.PeerStats) (result reachability) {
 	views, validators := current.validators, current.network.Validators
-	isReachable := make([]bool, len(views))
+	isReachable, isUnknown := make([]bool, len(views)), make([]bool, len(views))
 	if n.isValidator {
 		isReachable[n.validatorIndex] = true
 		for _, peer := range peers {
@@ -75,23 +77,38 @@ func (n *node) computeReachability(current *snapshot, peers []mesh.PeerStats) (r
 			isReachable[index] = views[index].IsActive
 		}
 	} else {
+		isUnknown = slices.Repeat([]bool{true}, len(views))
 		for _, peer := range peers {
 			if peer.IsValidator {
-				isReachable[peer.ID] = peer.IsResponsive
+				isReachable[peer.ID], isUnknown[peer.ID] = peer.IsResponsive, !peer.IsConnected && peer.DialError == nil
 			}
 		}
 	}
-	result.missingByCause = map[absenceCause][]chain.ValidatorIndex{}
+	result.isCounted, result.missingByCause = make([]bool, len(views)), map[absenceCause][]chain.ValidatorIndex{}
 	for index := range views {
 		cause := findAbsenceCause(&views[index], isReachable[index])
 		if cause == "" || validators.IsVacant(chain.ValidatorIndex(index)) {
-			result.reachableWeight += validators.Weights[index]
+			result.reachableWeight, result.isCounted[index] = result.reachableWeight+validators.Weights[index], true
+			continue
+		}
+		if cause == causeUnreachable && isUnknown[index] {
 			continue
 		}
 		result.missing = append(result.missing, chain.ValidatorIndex(index))
 		result.missingByCause[cause] = append(result.missingByCause[cause], chain.ValidatorIndex(index))
 	}
 	return result
+}
+
+// listActiveValidators marks the validators that are known to sign. Activity is measured in rounds, which do not
+// advance without a quorum, so only the validators that the node reaches count then.
+func (n *node) listActiveValidators(current *snapshot) []bool {
+	reach, isActive := n.computeReachability(current, current.listPeers()), make([]bool, len(current.validators))
+	hasQuorum := current.network.Validators.IsQuorum(reach.reachableWeight)
+	for index := range isActive {
+		isActive[index] = current.validators[index].IsActive && (hasQuorum || reach.isCounted[index])
+	}
+	return isActive
 }
 
 // describeMissing names the missing validators by cause, and the remedy if the return of the

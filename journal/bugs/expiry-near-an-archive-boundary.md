@@ -7,7 +7,7 @@
 **Fix.** An archive keeps and fetches the blocks below its range, down to the first one that precedes the window of the range's first seal. It finds that block by the times in the commits, so the block rate and the window do not matter.
 [Stored seals](../decisions/stored-seals.md) alone would not do: an archive that fetches its range has executed none of it, and the archives that are split already have stored none. Those now fetch the margin from the lower archive.
 
-`/readyz/archive` does not wait for the margin. An archive whose earlier history nobody holds would never be ready, and narrowing the lower archive does not delete those blocks.
+`/readyz/archive` [waits for the margin](archive-was-ready-without-its-proofs.md).
 
 **Cost.** One window of blocks per archive, and up to twice that in the first fetch. If no source has them, the archive keeps asking.
 

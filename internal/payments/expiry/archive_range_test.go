@@ -75,7 +75,13 @@ func TestArchiveOfARangeProvesEverySealOfItsRange(t *testing.T) {
 
 	added := c.copyBlocksTo(blockstore.Config{FS: memfs.New(1), ArchiveHeights: archived}, blockCount-10)
 	for gaps := added.ListArchiveGaps(); len(gaps) != 0; gaps = added.ListArchiveGaps() {
+		if !added.LacksWindowMargin() {
+			t.Errorf("the new archive reports a complete margin, but still requests %s", gaps)
+		}
 		testutil.RequireNoError(t, added.Prepend(c.readRecords(gaps[0])))
+	}
+	if added.LacksWindowMargin() || narrowed.LacksWindowMargin() {
+		t.Error("an archive that requests no block reports an incomplete margin")
 	}
 	if marginCount := firstHeight - added.GetEarliestHeight(); marginCount > 2*windowSeconds*blocksPerSecond {
 		t.Errorf("the new archive has fetched %d blocks below its range, expected at most two windows", marginCount)

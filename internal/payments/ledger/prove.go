@@ -148,3 +148,13 @@ func (s *proofSource) ListAddresses(bucket accountproof.Bucket) ([]chain.PublicK
 	}
 	return s.ledger.listBucketAddresses(candidates, bucket)
 }
+
+// FindMissingActivationState returns the height of the activation state if the ledger has executed past it and does not hold it.
+func (l *Ledger) FindMissingActivationState() (height chain.Height, isMissing bool) {
+	recent, _, err := l.getRecentChanges()
+	if err != nil {
+		return 0, false
+	}
+	_, err = l.store.catalog.findState(recent.ActivationHeight)
+	return recent.ActivationHeight, err != nil
+}

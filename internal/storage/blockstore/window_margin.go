@@ -20,6 +20,16 @@ type windowMargin struct {
 	keptHeight, fetchedHeight chain.Height
 }
 
+// LacksWindowMargin reports whether the chain has reached the archive's range, and a block of the expiry window below it is missing.
+func (s *Store) LacksWindowMargin() bool {
+	first := s.GetArchiveRange().First
+	if first == 1 || s.GetLastCommit().Height < first {
+		return false
+	}
+	s.updateWindowMargin()
+	return len(s.ListGaps().Clip(s.getWindowMargin().keptHeight, first-1)) != 0
+}
+
 // getWindowMargin keeps all blocks and requests none before the first update.
 func (s *Store) getWindowMargin() *windowMargin {
 	if margin := s.windowMargin.Load(); margin != nil {
