@@ -59,9 +59,11 @@ func (c *changeSet) findPosition(index AccountIndex) (position int, found bool) 
 	if position, found = c.laterPositions[index]; found {
 		return position, true
 	}
-	return slices.BinarySearchFunc(c.indexes[:c.sortedCount], getSortKey(index), func(listed AccountIndex, key uint32) int {
-		return int(getSortKey(listed)) - int(key)
-	})
+	return searchSorted(c.indexes[:c.sortedCount], getSortKey(index))
+}
+
+func searchSorted(indexes []AccountIndex, sortKey uint32) (position int, found bool) {
+	return slices.BinarySearchFunc(indexes, sortKey, func(listed AccountIndex, key uint32) int { return int(getSortKey(listed)) - int(key) })
 }
 
 // appendAccount adds an account that the set does not have, and returns its position.
@@ -93,19 +95,34 @@ func (c *changeSet) createAccount(address *chain.PublicKey, index AccountIndex) 
 
 // finishChanges removes the accounts that were only loaded, and sorts the others.
 func (c *changeSet) finishChanges(sorter *radixsort.Sorter) {
-	if len(c.laterPositions) > 0 || slices.Contains(c.isChanged, false) {
-		var changed []radixsort.Item
-		for position, isChanged := range c.isChanged {
-			if isChanged {
-				changed = append(changed, radixsort.Item{Key: getSortKey(c.indexes[position]), Position: uint32(position)})
-			}
+	count := slices.Index(c.isChanged[:c.sortedCount], false)
+	if count < 0 {
+		count = c.sortedCount
+	}
+	for position := count; position < c.sortedCount; position++ {
+		if c.isChanged[position] {
+			c.indexes[count], c.records[count] = c.indexes[position], c.records[position]
+			count++
 		}
-		copy(sorter.AllocateItems(len(changed)), changed)
-		indexes, records := make([]AccountIndex, len(changed)), make([]record, len(changed))
-		for rank, item := range sorter.SortItems() {
-			indexes[rank], records[rank] = c.indexes[item.Position], c.records[item.Position]
+	}
+	var laterIndexes []AccountIndex
+	var laterRecords []record
+	for position := c.sortedCount; position < len(c.indexes); position++ {
+		if c.isChanged[position] {
+			laterIndexes, laterRecords = append(laterIndexes, c.indexes[position]), append(laterRecords, c.records[position])
 		}
-		c.indexes, c.records = indexes, records
+	}
+	items := sorter.AllocateItems(len(laterIndexes))
+	for position, index := range laterIndexes {
+		items[position] = radixsort.Item{Key: getSortKey(index), Position: uint32(position)}
+	}
+	c.indexes, c.records = c.indexes[:count+len(items)], c.records[:count+len(items)]
+	// Each later account moves the sorted ones above it to their final positions.
+	for rank, item := range slices.Backward(sorter.SortItems()) {
+		start, _ := searchSorted(c.indexes[:count], item.Key)
+		copy(c.indexes[start+rank+1:], c.indexes[start:count])
+		copy(c.records[start+rank+1:], c.records[start:count])
+		c.indexes[start+rank], c.records[start+rank], count = laterIndexes[item.Position], laterRecords[item.Position], start
 	}
 	c.sortedCount, c.laterPositions = len(c.indexes), nil
 }

@@ -131,6 +131,7 @@ func (l *Ledger) freezeOverlay(commit chain.Commit) *flush {
 	}
 	f.manifest = m
 	l.table.overlays = append(l.table.overlays, newOverlay(l.table.accountCount))
+	l.table.getActiveOverlay().records.expectCounts(&f.overlay.records)
 	return f
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"iter"
 	"math/bits"
 	"math/rand/v2"
@@ -11,16 +12,25 @@ const (
 	// A partition covers 1<<partitionBits consecutive accounts.
 	partitionBits = 15
 	partitionSize = 1 << partitionBits
-	// minPartitionSlots is the lowest initial size of a partition.
-	minPartitionSlots = 64
+	// minPartitionGroups is the lowest initial size of a partition.
+	minPartitionGroups = 16
+	// expectedLoadPercent is the load of a partition that has its expected count.
+	expectedLoadPercent = 60
 	// goldenRatio is the multiplier of a Fibonacci hash.
 	goldenRatio = 0x9e3779b97f4a7c15
+
+	slotsPerGroup = 4
+	slotKeyBits   = 16
+	// slotKeyOnes has the lowest bit of each key of a group.
+	slotKeyOnes = 0x0001_0001_0001_0001
+	// A slot has 7 bytes each for the balance and the counter.
+	slotValueSize = 7
 )
 
 // recordMap maps account indexes to records. Unlike a Go map, it lets a caller
 // prefetch a slot, and it lists the records of one index range without a full scan.
 //
-// Each partition is a table with linear probing that doubles when it is three
+// Each partition is a table of groups with linear probing that grows when it is three
 // quarters full. Initial sizes are random, so partitions grow in different blocks.
 // The hash has secret keys, so chosen accounts cannot collide.
 type recordMap struct {
@@ -30,21 +40,54 @@ type recordMap struct {
 }
 
 type recordPartition struct {
-	slots []recordSlot
-	count int
+	groups []recordGroup
+	// expectedCount is the count for which the partition grows once its initial size is too small.
+	count, expectedCount int32
 }
 
-type recordSlot struct {
-	// key is the account index plus 1, or 0 in an empty slot.
-	key     AccountIndex
-	encoded [recordSize]byte
+// recordGroup is one cache line. Its slots are filled in ascending order.
+type recordGroup struct {
+	// keys has the getSlotKey of each slot, from the lowest bits on, or 0 for an empty one.
+	keys   uint64
+	values [slotsPerGroup][2 * slotValueSize]byte
+}
+
+func getSlotKey(index AccountIndex) uint64 { return uint64(index%partitionSize) + 1 }
+
+func (g *recordGroup) getKey(slot uint) uint16 {
+	return uint16(g.keys >> (slot % slotsPerGroup * slotKeyBits))
+}
+
+func (g *recordGroup) getValue(slot uint) record {
+	value := &g.values[slot%slotsPerGroup]
+	return record{balance: binary.LittleEndian.Uint64(value[:]) & valueMask, counter: binary.LittleEndian.Uint64(value[slotValueSize-1:]) >> 8 & valueMask}
+}
+
+func (g *recordGroup) setSlot(slot uint, index AccountIndex, changed record) {
+	g.keys |= getSlotKey(index) << (slot % slotsPerGroup * slotKeyBits)
+	value := &g.values[slot%slotsPerGroup]
+	binary.LittleEndian.PutUint64(value[:], changed.balance)
+	binary.LittleEndian.PutUint64(value[slotValueSize-1:], changed.counter<<8|changed.balance>>(8*(slotValueSize-1))&0xff)
+}
+
+// markZeroKeys sets the highest bit of the first key that is 0, and none below it.
+func markZeroKeys(keys uint64) uint64 {
+	return (keys - slotKeyOnes) &^ keys & (slotKeyOnes << (slotKeyBits - 1))
 }
 
 func newRecordMap() recordMap { return recordMap{indexHasher: newIndexHasher()} }
 
-func (m *recordMap) getSlots(index AccountIndex) []recordSlot {
+// expectCounts lets each partition of the empty map m grow to the size that it needs in previous in one step.
+func (m *recordMap) expectCounts(previous *recordMap) {
+	m.partitions = make([]recordPartition, len(previous.partitions))
+	for number := range m.partitions {
+		m.partitions[number].expectedCount = previous.partitions[number].count
+	}
+}
+
+func (m *recordMap) getGroups(index AccountIndex) []recordGroup {
 	if partition := int(index >> partitionBits); partition < len(m.partitions) {
-		return m.partitions[partition].slots
+		return m.partitions[partition].groups
 	}
 	return nil
 }
@@ -54,48 +97,50 @@ type indexHasher [2]uint64
 
 func newIndexHasher() indexHasher { return indexHasher{rand.Uint64(), rand.Uint64() | 1} }
 
-func (h *indexHasher) getFirstPosition(index AccountIndex, slotCount int) int {
+func (h *indexHasher) getFirstPosition(index AccountIndex, groupCount int) int {
 	high, low := bits.Mul64(uint64(index)^h[0], h[1])
-	position, _ := bits.Mul64((high^low)*goldenRatio, uint64(slotCount))
+	position, _ := bits.Mul64((high^low)*goldenRatio, uint64(groupCount))
 	return int(position)
 }
 
-// probeSlots returns the slot of index, or the empty slot for inserting it. slots must not be full.
-func (m *recordMap) probeSlots(slots []recordSlot, index AccountIndex) *recordSlot {
-	for position := m.getFirstPosition(index, len(slots)); ; {
-		if slot := &slots[position]; slot.key == index+1 || slot.key == 0 {
-			return slot
+// probeGroups returns the slot of index, or the empty slot for inserting it. groups must not be full.
+func (m *recordMap) probeGroups(groups []recordGroup, index AccountIndex) (_ *recordGroup, slot uint) {
+	searchedKeys := getSlotKey(index) * slotKeyOnes
+	for position := m.getFirstPosition(index, len(groups)); ; {
+		group := &groups[position]
+		if marks := markZeroKeys(group.keys^searchedKeys) | markZeroKeys(group.keys); marks != 0 {
+			return group, uint(bits.TrailingZeros64(marks)) / slotKeyBits
 		}
 		position++
-		if position == len(slots) {
+		if position == len(groups) {
 			position = 0
 		}
 	}
 }
 
-// prefetchSlots loads the first slots of at most prefetchBatchSize accounts. It computes
+// prefetchSlots loads the first groups of at most prefetchBatchSize accounts. It computes
 // all addresses first, so that more loads fit in the processor's reorder buffer.
 func (m *recordMap) prefetchSlots(indexes []AccountIndex) {
-	firstSlots := make([]*recordSlot, 0, prefetchBatchSize)
+	firstGroups := make([]*recordGroup, 0, prefetchBatchSize)
 	for _, index := range indexes {
-		if slots := m.getSlots(index); len(slots) > 0 {
-			firstSlots = append(firstSlots, &slots[m.getFirstPosition(index, len(slots))])
+		if groups := m.getGroups(index); len(groups) > 0 {
+			firstGroups = append(firstGroups, &groups[m.getFirstPosition(index, len(groups))])
 		}
 	}
-	var loaded byte
-	for _, slot := range firstSlots {
-		loaded ^= byte(slot.key) ^ slot.encoded[recordSize-1]
+	var loaded uint64
+	for _, group := range firstGroups {
+		loaded ^= group.keys
 	}
 	runtime.KeepAlive(loaded)
 }
 
 func (m *recordMap) getRecord(index AccountIndex) (record, bool) {
-	slots := m.getSlots(index)
-	if len(slots) == 0 {
+	groups := m.getGroups(index)
+	if len(groups) == 0 {
 		return record{}, false
 	}
-	slot := m.probeSlots(slots, index)
-	return decodeRecord(slot.encoded[:]), slot.key != 0
+	group, slot := m.probeGroups(groups, index)
+	return group.getValue(slot), group.getKey(slot) != 0
 }
 
 func (m *recordMap) setRecord(index AccountIndex, value record) {
@@ -103,35 +148,41 @@ func (m *recordMap) setRecord(index AccountIndex, value record) {
 		m.partitions = append(m.partitions, recordPartition{})
 	}
 	partition := &m.partitions[index>>partitionBits]
-	if 4*partition.count >= 3*len(partition.slots) {
-		m.growPartition(partition)
+	if 4*int(partition.count) >= 3*slotsPerGroup*len(partition.groups) {
+		m.growPartition(partition, index&^(partitionSize-1))
 	}
-	slot := m.probeSlots(partition.slots, index)
-	if slot.key == 0 {
-		slot.key = index + 1
-		partition.count++
-		m.count++
-	}
-	value.encodeRecord(slot.encoded[:], 0)
+	group, slot := m.probeGroups(partition.groups, index)
+	// A branch here would be mispredicted for half of the accounts.
+	addedCount := (uint32(group.getKey(slot)) - 1) >> 31
+	partition.count, m.count = partition.count+int32(addedCount), m.count+int(addedCount)
+	group.setSlot(slot, index, value)
 }
 
-func (m *recordMap) growPartition(partition *recordPartition) {
-	slots := make([]recordSlot, max(2*len(partition.slots), minPartitionSlots+rand.IntN(minPartitionSlots)))
-	for _, moved := range partition.slots {
-		if moved.key != 0 {
-			*m.probeSlots(slots, moved.key-1) = moved
-		}
+// growPartition takes the partition of the accounts from start on.
+func (m *recordMap) growPartition(partition *recordPartition, start AccountIndex) {
+	groupCount := minPartitionGroups + rand.IntN(minPartitionGroups)
+	if len(partition.groups) > 0 {
+		groupCount = max(2*len(partition.groups), 100*int(partition.expectedCount)/(expectedLoadPercent*slotsPerGroup))
 	}
-	partition.slots = slots
+	groups := make([]recordGroup, groupCount)
+	for index, moved := range m.listRecords(start, start+partitionSize) {
+		group, slot := m.probeGroups(groups, index)
+		group.setSlot(slot, index, moved)
+	}
+	partition.groups = groups
 }
 
 // listRecords yields the records of the accounts from first up to end, in no order.
 func (m *recordMap) listRecords(first, end AccountIndex) iter.Seq2[AccountIndex, record] {
 	return func(yield func(AccountIndex, record) bool) {
 		for start := first &^ (partitionSize - 1); start < end; start += partitionSize {
-			for _, slot := range m.getSlots(start) {
-				if slot.key > first && slot.key <= end && !yield(slot.key-1, decodeRecord(slot.encoded[:])) {
-					return
+			groups := m.getGroups(start)
+			for position := range groups {
+				group := &groups[position]
+				for slot := range uint(bits.Len64(group.keys)+slotKeyBits-1) / slotKeyBits {
+					if index := start + AccountIndex(group.getKey(slot)-1); index >= first && index < end && !yield(index, group.getValue(slot)) {
+						return
+					}
 				}
 			}
 		}
@@ -148,7 +199,7 @@ func (m *recordMap) hasRecords(first, end AccountIndex) bool {
 func (m *recordMap) countRecords(first, end AccountIndex) (count int) {
 	for ; first%partitionSize == 0 && first+partitionSize <= end; first += partitionSize {
 		if partition := int(first >> partitionBits); partition < len(m.partitions) {
-			count += m.partitions[partition].count
+			count += int(m.partitions[partition].count)
 		}
 	}
 	for range m.listRecords(first, end) {

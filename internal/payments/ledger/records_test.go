@@ -60,10 +60,11 @@ func TestChosenIndexesDoNotLengthenProbes(t *testing.T) {
 				records.setRecord(index, record{})
 			}
 		}
-		slots := records.getSlots(0)
-		for position, slot := range slots {
-			if slot.key != 0 {
-				distance += (position - records.getFirstPosition(slot.key-1, len(slots)) + len(slots)) % len(slots)
+		groups := records.getGroups(0)
+		for index := range records.listRecords(0, partitionSize) {
+			group, _ := records.probeGroups(groups, index)
+			for position := records.getFirstPosition(index, len(groups)); &groups[position%len(groups)] != group; position++ {
+				distance += slotsPerGroup
 			}
 		}
 		if distance > maxMeanProbeDistance*records.count {

@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
+	"github.com/bulrush-network/bulrush/internal/payments/radixsort"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
@@ -157,17 +157,18 @@ func (s *store) updateShard(view mergedView, next geometry, update shardUpdate, 
 	}
 	entries := make([]byte, 0, update.changeCount*(statefile.KeySize+recordSize))
 	first, end := next.getShardRange(update.shardIndex)
-	var indexes []AccountIndex
+	var sorter radixsort.Sorter
 	for start := first; start < end; start += partitionSize {
-		indexes = indexes[:0]
-		for index := range view.overlay.records.listRecords(start, min(start+partitionSize, end)) {
-			indexes = append(indexes, index)
-		}
-		if err := pacer.waitForBudget(len(indexes) * entryCost); err != nil {
+		count := view.overlay.records.countRecords(start, min(start+partitionSize, end))
+		if err := pacer.waitForBudget(count * entryCost); err != nil {
 			return shard{}, err
 		}
-		slices.Sort(indexes)
-		for _, index := range indexes {
+		items := sorter.AllocateItems(count)
+		for index := range view.overlay.records.listRecords(start, min(start+partitionSize, end)) {
+			items[0], items = radixsort.Item{Key: uint32(index)}, items[1:]
+		}
+		for _, item := range sorter.SortItems() {
+			index := AccountIndex(item.Key)
 			changed, _ := view.overlay.records.getRecord(index)
 			var encoded [recordSize]byte
 			changed.encodeRecord(encoded[:], view.stamp)

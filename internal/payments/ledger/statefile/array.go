@@ -35,6 +35,9 @@ func (f ArrayFormat) GetStoredSize(contentSize int) int {
 }
 
 func (f ArrayFormat) computeChecksum(blockIndex int, block []byte) uint32 {
+	if hasChecksumKernel && len(block)%4 == 0 {
+		return updateWordChecksum(f.Salt+uint32(blockIndex), block)
+	}
 	return storage.UpdateChecksum(f.Salt+uint32(blockIndex), block)
 }
 

@@ -9,6 +9,8 @@ import (
 const (
 	// One read in samplePeriod asks the kernel whether its page is cached.
 	samplePeriod = 256
+	// quietSamplePeriod applies after another maxCachedSamples, since a sample costs as much as twenty reads.
+	quietSamplePeriod = 8 * samplePeriod
 	// Pages are requested until maxCachedSamples in a row were cached. A request for a cached page costs
 	// about 1/200 of a wait for the disk.
 	maxCachedSamples = 200
@@ -19,7 +21,7 @@ const (
 // MissTracker estimates whether the files exceed the page cache. It reads no clock, because a preemption looks like a
 // wait for the disk. It is safe for concurrent use; a lost update only delays the estimate.
 type MissTracker struct {
-	// remainingSamples is the number of cached samples after which requests end.
+	// remainingSamples is the number of cached samples after which requests end. It then falls to -maxCachedSamples.
 	remainingSamples atomic.Int32
 	allocation       sync.Once
 	requests         *pageRequests
@@ -28,13 +30,20 @@ type MissTracker struct {
 func (t *MissTracker) recordSample(isCached bool) {
 	if !isCached {
 		t.remainingSamples.Store(maxCachedSamples)
-	} else if count := t.remainingSamples.Load(); count > 0 {
+	} else if count := t.remainingSamples.Load(); count > -maxCachedSamples {
 		t.remainingSamples.Store(count - 1)
 	}
 }
 
 // HasMisses reports whether pages should be requested before they are read.
-func (t *MissTracker) HasMisses() bool { return t.remainingSamples.Load() != 0 }
+func (t *MissTracker) HasMisses() bool { return t.remainingSamples.Load() > 0 }
+
+func (t *MissTracker) getSamplePeriod() int {
+	if t.remainingSamples.Load() == -maxCachedSamples {
+		return quietSamplePeriod
+	}
+	return samplePeriod
+}
 
 // getRequests returns nil unless pages should be requested.
 func (t *MissTracker) getRequests() *pageRequests {

@@ -26,7 +26,7 @@ type Prefetcher struct {
 
 // Start prepares p, which must be the zero value.
 func (p *Prefetcher) Start(tracker *MissTracker) {
-	p.tracker, p.requests, p.skipCount = tracker, tracker.getRequests(), rand.IntN(samplePeriod)
+	p.tracker, p.requests, p.skipCount = tracker, tracker.getRequests(), rand.IntN(tracker.getSamplePeriod())
 }
 
 // StartRequests is Start for a Prefetcher that only requests pages, and so never waits for one that was added. It reports whether
@@ -42,7 +42,7 @@ func (p *Prefetcher) addRange(mapping storage.Mapping, fileOffset int, content [
 	if p.requests == nil || p.requests.addRange(content) {
 		if p.skipCount--; p.skipCount < 0 {
 			p.tracker.recordSample(mapping.IsCached(fileOffset))
-			p.skipCount = samplePeriod - 1
+			p.skipCount = p.tracker.getSamplePeriod() - 1
 		}
 		if p.requests != nil {
 			mapping.StartRead(fileOffset, len(content))
