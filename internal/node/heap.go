@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
+	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // By default the heap goal is twice the live heap, which grows through an era and then drops. The
@@ -99,7 +100,7 @@ func growHeap(size uint64) (addresses []uintptr) {
 	parts := make([][]byte, size/prefaultStepSize)
 	for index := range parts {
 		parts[index] = make([]byte, prefaultStepSize)
-		adviseHugePages(parts[index])
+		storage.AdviseHugePages(parts[index])
 		addresses = append(addresses, uintptr(unsafe.Pointer(&parts[index][0])))
 	}
 	// The runtime releases free memory in proportion to a drop of the heap goal.

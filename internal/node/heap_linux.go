@@ -8,9 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// adviseHugePages requests transparent huge pages in memory. The kernel may refuse.
-func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
-
 // populatePages faults pages in without changing them. Before Linux 5.14 it has no effect.
 func populatePages(address, size uintptr) {
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, size, unix.MADV_POPULATE_WRITE)

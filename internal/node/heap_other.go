@@ -4,8 +4,6 @@ package node
 
 import "time"
 
-func adviseHugePages([]byte) {}
-
 func populatePages(_, _ uintptr) {}
 
 func readSchedulerTimes() (runTime, waitTime time.Duration) { return 0, 0 }

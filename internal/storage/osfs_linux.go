@@ -56,5 +56,8 @@ func getBirthTime(path string) uint64 {
 	return uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec)
 }
 
+// AdviseHugePages requests transparent huge pages in memory. The kernel may refuse.
+func AdviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
 // accessPages reads and maps pages in the kernel, which counts that as a use even under MADV_RANDOM. Before Linux 5.14 it does nothing.
 func accessPages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_POPULATE_READ) }

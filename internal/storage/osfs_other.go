@@ -14,5 +14,8 @@ func (osFile) reserveBlocks(int64) {}
 // getBirthTime returns 0, because only Linux has statx.
 func getBirthTime(string) uint64 { return 0 }
 
+// AdviseHugePages does nothing, because only Linux has MADV_HUGEPAGE.
+func AdviseHugePages([]byte) {}
+
 // accessPages does nothing, because only Linux has MADV_POPULATE_READ.
 func accessPages([]byte) {}

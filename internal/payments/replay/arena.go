@@ -11,24 +11,30 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // slabSlotCount makes a slab 256 KiB.
 const slabSlotCount = 128
 
-// maxAvailableSlabs keeps the memory of up to 131,072 expired ids for new ones, since a page fault is expensive on a virtual machine.
+// An arena with minSlotsForHugePages maps slabs of one huge page, in which a random access takes a third of the time.
+const minSlotsForHugePages, hugeSlabSlotCount = 2048, 1024
+
+// maxAvailableSlabs, in units of slabSlotCount, keeps the memory of up to 131,072 expired ids for new ones, since a page fault is expensive on a virtual machine.
 const maxAvailableSlabs = 16
 
 // arena allocates the memory of pages outside the Go heap. Inside it, the ids would double the
 // collector's headroom, and a large set would keep the collector running at the soft memory limit.
 //
-// A slab is unmapped when all its slots are free and enough others have free slots, or when it is unreachable. The ids of a slot do not keep
+// A slab is unmapped when all its slots are free and the others have enough free slots, or when it is unreachable. The ids of a slot do not keep
 // it reachable, so a method that reads them keeps its Set or Snapshot alive until it returns.
 type arena struct {
 	// mutex is needed because the cleanup of a Snapshot releases slots.
 	mutex sync.Mutex
 	// available holds the slabs that have a free slot.
 	available []*slab
+	// slotCount and freeCount cover all slabs.
+	slotCount, freeCount int
 }
 
 type slab struct {
@@ -54,14 +60,22 @@ func GetMappedBytes() uint64 { return uint64(mappedBytes.Load()) }
 
 // mapSlab panics if the process has no memory left, as an allocation in the heap would.
 func (a *arena) mapSlab() *slab {
-	mapping, err := unix.Mmap(-1, 0, slabSlotCount*pageCapacity*idSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	slotCount := slabSlotCount
+	if a.slotCount >= minSlotsForHugePages {
+		slotCount = hugeSlabSlotCount
+	}
+	mapping, err := unix.Mmap(-1, 0, slotCount*pageCapacity*idSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Errorf("allocate memory for the replay set: %w", err))
 	}
+	if slotCount == hugeSlabSlotCount {
+		storage.AdviseHugePages(mapping)
+	}
 	mappedBytes.Add(int64(len(mapping)))
-	mapped := &slab{arena: a, mapping: mapping, free: make([]*slot, slabSlotCount)}
+	a.slotCount, a.freeCount = a.slotCount+slotCount, a.freeCount+slotCount
+	mapped := &slab{arena: a, mapping: mapping, free: make([]*slot, slotCount)}
 	mapped.cleanup = runtime.AddCleanup(mapped, unmapSlab, mapping)
-	slots, pages := make([]slot, slabSlotCount), (*[slabSlotCount][pageCapacity]chain.Hash)(unsafe.Pointer(&mapping[0]))
+	slots, pages := make([]slot, slotCount), unsafe.Slice((*[pageCapacity]chain.Hash)(unsafe.Pointer(&mapping[0])), slotCount)
 	for index := range slots {
 		slots[index].slab, slots[index].ids, mapped.free[index] = mapped, &pages[index], &slots[index]
 	}
@@ -85,6 +99,7 @@ func (a *arena) allocateSlot() *slot {
 	if source.free = source.free[:len(source.free)-1]; len(source.free) == 0 {
 		a.available = slices.Delete(a.available, 0, 1)
 	}
+	a.freeCount--
 	allocated.referenceCount.Store(1)
 	return allocated
 }
@@ -97,10 +112,12 @@ func (s *slot) releaseReference() {
 	owner, a := s.slab, s.slab.arena
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.freeCount++
 	switch owner.free = append(owner.free, s); {
 	case len(owner.free) == 1:
 		a.available = append(a.available, owner)
-	case len(owner.free) == slabSlotCount && len(a.available) > maxAvailableSlabs:
+	case len(owner.free) == cap(owner.free) && a.freeCount > maxAvailableSlabs*slabSlotCount:
+		a.slotCount, a.freeCount = a.slotCount-len(owner.free), a.freeCount-len(owner.free)
 		a.available = slices.DeleteFunc(a.available, func(candidate *slab) bool { return candidate == owner })
 		owner.cleanup.Stop()
 		unmapSlab(owner.mapping)

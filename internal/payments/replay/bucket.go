@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -80,6 +81,26 @@ func (b *bucket) findPage(id *chain.Hash) int {
 	return low
 }
 
+// maxEstimateSteps is several standard deviations of the error of a page's estimated index, in a bucket of 30,000 uniform ids.
+const maxEstimateSteps = 8
+
+// findPageByEstimate is findPage. It reads few pages of the directory if the ids are uniform.
+func (b *bucket) findPageByEstimate(id *chain.Hash) int {
+	prefix := getPrefix(id)
+	estimate, _ := bits.Mul64(prefix, uint64(len(b.pages)))
+	for index, step := int(estimate), 0; step < maxEstimateSteps; step++ {
+		switch {
+		case index > 0 && prefix <= b.pages[index].prefix:
+			index--
+		case index+1 < len(b.pages) && prefix >= b.pages[index+1].prefix:
+			index++
+		default:
+			return index
+		}
+	}
+	return b.findPage(id)
+}
+
 // findPageNear is findPage, and faster if the result is hint or the page after it.
 func (b *bucket) findPageNear(hint int, id *chain.Hash) int {
 	if prefix := getPrefix(id); hint+2 < len(b.pages) {
@@ -88,7 +109,7 @@ func (b *bucket) findPageNear(hint int, id *chain.Hash) int {
 			return hint + int(isAbove)
 		}
 	}
-	return b.findPage(id)
+	return b.findPageByEstimate(id)
 }
 
 // estimateIndex returns an index in the page of id that is close to that of id if the ids are uniform. It reads no page.
@@ -157,6 +178,32 @@ func mergeIDs(ids, added []chain.Hash) []chain.Hash {
 	return ids
 }
 
+// loadedPageCount is the number of pages whose cache misses overlap in an insertion.
+const loadedPageCount = 16
+
+// loadPages loads what the insertion of the first sorted ids moves, and returns their number. hint is that of findPageNear.
+func (b *bucket) loadPages(hint int, ids []chain.Hash) (idCount int) {
+	var starts [loadedPageCount]searchStart
+	pageCount := 0
+	for ; pageCount < len(starts) && idCount < len(ids); pageCount++ {
+		hint = b.findPageNear(hint, &ids[idCount])
+		starts[pageCount] = searchStart{page: &b.pages[hint], index: b.estimateIndex(hint, &ids[idCount])}
+		idCount += b.countBelowPage(ids[idCount:], hint+1)
+	}
+	var loaded byte
+	// The first loop overlaps the misses of the TLB.
+	for _, start := range starts[:pageCount] {
+		loaded ^= byte(start.page.slot.referenceCount.Load()) ^ start.page.ids[start.index][0]
+	}
+	for _, start := range starts[:pageCount] {
+		for moved, index := start.page.ids, start.index; index < len(moved); index += 2 {
+			loaded ^= moved[index][0]
+		}
+	}
+	runtime.KeepAlive(loaded)
+	return idCount
+}
+
 // insertIDs adds sorted ids that b does not contain. It returns buffer, which is reusable memory.
 func (b *bucket) insertIDs(ids, buffer []chain.Hash) []chain.Hash {
 	b.hasNewIDs = true
@@ -164,7 +211,10 @@ func (b *bucket) insertIDs(ids, buffer []chain.Hash) []chain.Hash {
 		b.divideIDs(0, 0, ids)
 		return buffer
 	}
-	for pageIndex := 0; len(ids) > 0; {
+	for pageIndex, unloadedCount := 0, len(ids); len(ids) > 0; {
+		if len(ids) <= unloadedCount {
+			unloadedCount = len(ids) - b.loadPages(pageIndex, ids)
+		}
 		pageIndex = b.findPageNear(pageIndex, &ids[0])
 		p := &b.pages[pageIndex]
 		if count := b.countBelowPage(ids, pageIndex+1); len(p.ids)+count <= pageCapacity {

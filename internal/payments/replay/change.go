@@ -113,10 +113,10 @@ func (c *Change) collectExpired(expired transfer.KeyRange, maxCount int) transfe
 		speculated = append(speculated, ancestor.added.keys[start:end]...)
 	}
 	// One more key than maxCount is the end of a shortened range.
-	keys := c.base.listRange(expired, maxCount+1)
+	keys := c.base.listRange(expired, maxCount+1, len(speculated))
 	if len(speculated) > 0 {
-		keys = append(keys, speculated...)
-		slices.SortFunc(keys, transfer.CompareKeys)
+		slices.SortFunc(speculated, transfer.CompareKeys)
+		keys = mergeKeys(keys, speculated)
 	}
 	if len(keys) > maxCount {
 		keys, expired.End = keys[:maxCount], keys[maxCount]
@@ -124,8 +124,20 @@ func (c *Change) collectExpired(expired transfer.KeyRange, maxCount int) transfe
 	return transfer.Segment{KeyRange: expired, Keys: keys}
 }
 
-// listRange returns the first maxCount keys of keyRange, whose End has the id zero.
-func (s *Set) listRange(keyRange transfer.KeyRange, maxCount int) []transfer.Key {
+// mergeKeys is append for two sorted lists. The result is sorted.
+func mergeKeys(keys, added []transfer.Key) []transfer.Key {
+	end := len(keys)
+	keys = slices.Grow(keys, len(added))[:end+len(added)]
+	for index, key := range slices.Backward(added) {
+		start, _ := slices.BinarySearchFunc(keys[:end], key, transfer.CompareKeys)
+		copy(keys[start+index+1:], keys[start:end])
+		keys[start+index], end = key, start
+	}
+	return keys
+}
+
+// listRange returns the first maxCount keys of keyRange, whose End has the id zero, with a capacity for spareCount more.
+func (s *Set) listRange(keyRange transfer.KeyRange, maxCount, spareCount int) []transfer.Key {
 	defer runtime.KeepAlive(s)
 	var runs []run
 	count := 0
@@ -144,7 +156,7 @@ func (s *Set) listRange(keyRange transfer.KeyRange, maxCount int) []transfer.Key
 			runs, count = append(runs, run{expiresAt: b.expiresAt, ids: ids}), count+len(ids)
 		}
 	}
-	keys := make([]transfer.Key, 0, count)
+	keys := make([]transfer.Key, 0, count+spareCount)
 	for _, r := range runs {
 		for _, id := range r.ids {
 			keys = append(keys, transfer.Key{ExpiresAt: r.expiresAt, ID: id})

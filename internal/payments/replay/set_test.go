@@ -317,7 +317,7 @@ func TestMemoryIsReleasedAfterTheSetAndItsLastSnapshot(t *testing.T) {
 		set.arena.mutex.Lock()
 		defer set.arena.mutex.Unlock()
 		for mapped := range slabs {
-			if len(mapped.free) < slabSlotCount {
+			if len(mapped.free) < cap(mapped.free) {
 				count++
 			}
 		}
@@ -373,7 +373,7 @@ func BenchmarkSteadyState(b *testing.B) {
 					executeBlock()
 				}
 			}
-			mappedSize := float64(len(listSlabs(set)) * slabSlotCount * pageCapacity * idSize)
+			mappedSize := float64(set.arena.slotCount * pageCapacity * idSize)
 			b.ReportMetric(mappedSize/float64(set.Len()), "mapped-B/id")
 			b.ReportMetric(mappedSize/(1<<20), "mapped-MiB")
 		})
