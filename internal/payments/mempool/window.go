@@ -20,6 +20,10 @@ const (
 	// A full block should take targetBlockInterval, or baseIntervalFactor times as long as a small one if that is more.
 	targetBlockInterval = time.Second / 3
 	baseIntervalFactor  = 3
+	// Up to maxAmortizingInterval, the factor is amortizingFactor. The fixed time of a round doubles under a backlog, and
+	// would then leave the payload a third of the interval (journal/decisions/saturated-rounds.md).
+	amortizingFactor      = 8
+	maxAmortizingInterval = 750 * time.Millisecond
 	// The rate is the median of rateSampleCount blocks, and the base interval the lower quartile of up to baseSampleCount.
 	rateSampleCount = 5
 	baseSampleCount = 16
@@ -96,7 +100,8 @@ func (w *payloadWindow) recordBlock(payloadSize int, interval time.Duration) {
 	slices.Sort(rates[:])
 	slices.Sort(baseIntervals[:])
 	sampleCount := max(w.baseCount, minBaseSampleCount)
-	target := max(targetBlockInterval, baseIntervalFactor*baseIntervals[baseSampleCount-sampleCount+sampleCount/4])
+	base := baseIntervals[baseSampleCount-sampleCount+sampleCount/4]
+	target := max(targetBlockInterval, baseIntervalFactor*base, min(amortizingFactor*base, maxAmortizingInterval))
 	w.timelyBytes = int(min(rates[rateSampleCount/2]*target.Seconds(), float64(w.maxBytes)))
 
 	grown := max(min(2*w.congestionBytes, w.thresholdBytes), w.congestionBytes+w.congestionBytes/windowGrowthDivisor)
