@@ -42,7 +42,7 @@ const (
 	followerForwardInterval = 100 * time.Millisecond
 )
 
-// A node outside the live rounds passes its clients' entries to validators. An observer:
+// A node outside the live rounds passes its clients' entries to validators, which become their entry nodes too. An observer:
 //
 //  1. sends each entry once, to its preferred validator, or to another if that connection has no space;
 //  2. sends an entry again if a receipt says that the validator lacked space;
@@ -99,7 +99,7 @@ func (r *Replica) forwardPending() {
 	case r.now < r.forwards.nextAt:
 	case !r.isFollower():
 		r.forwards.nextAt = r.now + followerForwardInterval
-		r.forwardToValidator()
+		r.forwardDueEntries()
 	default:
 		r.forwards.nextAt = r.now + observerForwardInterval
 		r.forwardDueEntries()
@@ -116,24 +116,6 @@ func (r *Replica) listRecipients() (peers []chain.ValidatorIndex) {
 	}
 	r.random.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
 	return peers
-}
-
-// forwardToValidator sends all pending entries, because a validator's batch replaces its previous one.
-// It waits for the last batch to leave, for receiptTimeout at most.
-func (r *Replica) forwardToValidator() {
-	hasSpace := func(peer chain.ValidatorIndex) bool {
-		return r.config.Transport.GetUnsentBytes(transport.PeerID(peer)) < maxUnacknowledgedBytes
-	}
-	if r.now < r.forwards.preferredAt+receiptTimeout && !hasSpace(r.forwards.preferredPeer) {
-		return
-	}
-	peers := r.listRecipients()
-	if index := slices.IndexFunc(peers, hasSpace); index >= 0 {
-		if entries := r.config.Application.CollectForward(nil); entries != nil {
-			r.sendMessage(peers[index], r.era, &wire.Forward{Entries: entries})
-			r.forwards.preferredPeer, r.forwards.preferredAt = peers[index], r.now
-		}
-	}
 }
 
 func (r *Replica) forwardDueEntries() {

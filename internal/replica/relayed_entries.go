@@ -30,6 +30,9 @@ type entryRelayState struct {
 
 // relayPendingEntries does nothing in a stall, in which no other validator could order the entries either.
 func (r *Replica) relayPendingEntries() {
+	if r.isFollowingStream() {
+		return // followStream relays them.
+	}
 	height := r.config.Store.GetLastCommit().Height
 	// On sparse links an entry may need many hops, and blocks are slow, so it does not wait for one at each hop.
 	isGrowing := height != r.entryRelay.relayedHeight || (r.links.areSparse && r.reports.state == StateVoting)

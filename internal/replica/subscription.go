@@ -164,7 +164,7 @@ func (r *Replica) advanceSubscription() {
 	if r.subscription.isPaused || (client.IsAssisting() && client.IsChainGrowing()) {
 		r.peers.SetPageTime(client.GetTransferTime())
 	}
-	if client.IsActive() && client.IsJoinPostponed() && r.isStarted() {
+	if r.isFollowingStream() {
 		r.followStream()
 	}
 }
@@ -232,6 +232,11 @@ func (r *Replica) estimateLiveBytes(blockBytes int) int {
 		return size
 	}
 	return size * shape.TotalShards / shape.DataShards
+}
+
+// isFollowingStream reports whether a validator has left the live rounds for the stream of certified blocks.
+func (r *Replica) isFollowingStream() bool {
+	return r.catchUp.IsActive() && r.catchUp.IsJoinPostponed() && r.isStarted()
 }
 
 // followStream reports the blocks that catch-up has executed, and forwards pending entries.

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
+	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
 func TestOnlyADelayedValidatorEstimatesALag(t *testing.T) {
@@ -31,5 +34,46 @@ func TestOnlyADelayedValidatorEstimatesALag(t *testing.T) {
 	runChecked(t, scenario)
 	if sampleCount == 0 || laggingCount < sampleCount*3/4 {
 		t.Errorf("validator 0 estimates a lag near %s in %d of %d samples, expected three quarters", delay, laggingCount, sampleCount)
+	}
+}
+
+// A batch for the receiver's own block would rarely meet a leader in time, because it is kept for only a few blocks.
+func TestValidatorOutsideTheLiveRoundsSendsEachEntryOnce(t *testing.T) {
+	t.Parallel()
+	const entryCount, entryInterval, maxDelay = 10, 300 * time.Millisecond, time.Second
+	scenario := NewScenario(1, 7)
+	scenario.Parameters.EraRounds, scenario.EraChanges, scenario.SubmitInterval = 64, 1, 0
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: time.Second, Duration: 10 * time.Second}}
+	copyCount := 0
+	scenario.script = func(r *run) {
+		subject := r.nodes[3]
+		r.dropsMessage = func(sender, receiver *node, message []byte) bool {
+			if sender == subject {
+				copyCount += bytes.Count(message, []byte("relayed entry"))
+			}
+			return receiver == subject && r.now > time.Second && wire.IsBoundToEra(message[0])
+		}
+		r.runWhen(func() bool { return subject.getStatus().State == replica.StateObserving && r.now > 11*time.Second }, func() {
+			for index := range time.Duration(entryCount) {
+				entry := fmt.Sprint("relayed entry ", int(index))
+				r.runAt(r.now+index*entryInterval, func() {
+					if lag := subject.replica.EstimateLag(); lag == 0 {
+						t.Error("validator 3 estimates no lag")
+					}
+					subject.application.Submit(entry)
+					subject.scheduleBatchEnd()
+				})
+				r.runAt(r.now+index*entryInterval+maxDelay, func() {
+					if !r.nodes[0].application.IsExecuted(entry) {
+						t.Errorf("%s is not executed after %s", entry, maxDelay)
+					}
+				})
+			}
+			r.runAt(r.now+entryCount*entryInterval+maxDelay, func() { r.dropsMessage = nil })
+		})
+	}
+	requireFault(t, runChecked(t, scenario), FaultKill)
+	if copyCount < entryCount || copyCount > entryCount*3/2 {
+		t.Errorf("validator 3 has sent %d copies of %d entries, expected about one of each", copyCount, entryCount)
 	}
 }
