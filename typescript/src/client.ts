@@ -10,6 +10,7 @@ import { LatestStateReader } from "./latest.js";
 import { type Network, parseThreshold } from "./network.js";
 import { NodeSet, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
 import { decodeRecord, encodeRecord, parsePayment, type Payment, type PaymentStore, type PaymentTerms } from "./payment.js";
+import { PaymentWindow } from "./payment-window.js";
 import { encodeProofFile } from "./proof/file.js";
 import { verifyInclusion } from "./proof/outcome.js";
 import { type Account, summarizeAccount } from "./proof/statement.js";
@@ -38,6 +39,7 @@ export class Client {
   readonly network: Network;
   readonly #chain: ChainReader;
   readonly #submitter: Submitter;
+  readonly #window: PaymentWindow;
   readonly #thresholdPercent: number;
   readonly #maxBlockAgeMs: number;
 
@@ -45,6 +47,7 @@ export class Client {
     this.network = options.network;
     this.#chain = new ChainReader(options.network, new NodeSet(options.nodes, options.fetch));
     this.#submitter = new Submitter(this.#chain);
+    this.#window = new PaymentWindow(500 * options.network.windowSeconds);
     this.#thresholdPercent = parseThreshold(options.thresholdPercent);
     this.#maxBlockAgeMs = options.maxBlockAgeMs ?? DEFAULT_MAX_BLOCK_AGE_MS;
   }
@@ -55,22 +58,30 @@ export class Client {
    * It resends the stored transfer. If there is none, or that one is proved to have expired, it signs a new one, and sends
    * whichever transfer the store then holds. It does so once per call. Repeat the call after an error and after every status but "final".
    * The status is "unknown" once the attempt that is open after timeoutMs has ended.
+   * In an overload it first waits unsigned behind the earlier payments, unless payment.expiresInSeconds is set.
    */
   async sendPayment(signer: Signer, store: PaymentStore, payment: Payment, timeoutMs = 1000 * this.network.windowSeconds + TIMEOUT_MARGIN_MS): Promise<Result> {
     const [terms, deadlineMs] = [parsePayment(this.network, signer.publicKey, payment), performance.now() + parseInteger("timeoutMs", timeoutMs)];
     let thresholdPercent = this.#thresholdPercent;
-    const submitRecord = async (text: string) => {
+    const submitRecord = async (text: string, onRefusal?: () => void) => {
       const record = await decodeRecord(this.network, text, terms);
       thresholdPercent = Math.max(thresholdPercent, record.thresholdPercent);
-      return this.#submitter.submitTransfer(record.signed, thresholdPercent, deadlineMs);
+      const result = await this.#submitter.submitTransfer(record.signed, thresholdPercent, deadlineMs, onRefusal);
+      if (result.status !== "unknown") this.#window.recordResult();
+      return result;
     };
     const stored = await store.loadRecord();
     if (stored !== undefined) {
       const result = await submitRecord(stored);
       if (result.status !== "expired") return result;
     }
-    const signed = await this.#signPayment(signer, terms, payment, thresholdPercent, deadlineMs);
-    return submitRecord(await store.compareAndSwap(stored, encodeRecord(this.network, { signed, thresholdPercent })));
+    const endTurn = payment.expiresInSeconds === undefined ? await this.#window.waitForTurn(deadlineMs) : undefined;
+    try {
+      const signed = await this.#signPayment(signer, terms, payment, thresholdPercent, deadlineMs);
+      return await submitRecord(await store.compareAndSwap(stored, encodeRecord(this.network, { signed, thresholdPercent })), endTurn);
+    } finally {
+      endTurn?.();
+    }
   }
 
   async #signPayment(signer: Signer, terms: PaymentTerms, payment: Payment, thresholdPercent: number, deadlineMs: number): Promise<SignedTransfer> {

@@ -74,8 +74,11 @@ export class Submitter {
 
   constructor(private readonly chain: ChainReader) {}
 
-  /** deadlineMs is a value of performance.now(). Each node gets a try before one gets a second. */
-  async submitTransfer(signed: SignedTransfer, thresholdPercent: number, deadlineMs: number): Promise<Result> {
+  /**
+   * deadlineMs is a value of performance.now(). Each node gets a try before one gets a second.
+   * onRefusal is called for each refusal whose cause is the transfer, such as a lack of funds.
+   */
+  async submitTransfer(signed: SignedTransfer, thresholdPercent: number, deadlineMs: number, onRefusal?: () => void): Promise<Result> {
     const { nodeSet, network } = this.chain;
     let reason = "timeout";
     for (let delayMs = RETRY_DELAY_MS; performance.now() < deadlineMs; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
@@ -86,6 +89,7 @@ export class Submitter {
           const result = await this.#runAttempt(node, signed, thresholdPercent, deadlineMs);
           if (typeof result !== "string") return result;
           if (NODE_REASONS.includes(result)) nodeSet.recordFailure(node, result);
+          else if (result !== "overloaded") onRefusal?.();
           if (result === "fee_too_low") this.chain.expireClock();
           if (result !== "timeout") reason = result;
         } catch (error) {
