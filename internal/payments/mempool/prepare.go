@@ -3,8 +3,9 @@ package mempool
 import "github.com/bulrush-network/bulrush/internal/replica/application"
 
 const (
-	// minPreparedCount keeps the signature batches of PreparePayload efficient.
-	minPreparedCount = 64
+	// Each preparation searches the unexecuted blocks and checks one batch of signatures. So it
+	// waits for minPreparedCount transfers, and for one in preparationsPerBlock of a recent block.
+	minPreparedCount, preparationsPerBlock = 64, 8
 	// A forwarder with over maxPreparedCount transfers is left to BuildPayload. Such batches come from
 	// few validators at about the same time, so a second reading would only delay the proposal.
 	maxPreparedCount = 512
@@ -16,7 +17,7 @@ const (
 // per forwarder with its top-ups, and about one full block at most.
 func (p *Pool) PreparePayload(unexecuted []application.Payload) {
 	blockCapacity := p.congestion.payloadLimit / typicalEntryBytes
-	if p.inbox.unpreparedCount < minPreparedCount || p.inbox.preparedCount >= blockCapacity {
+	if p.inbox.unpreparedCount < max(minPreparedCount, p.congestion.recentCount/preparationsPerBlock) || p.inbox.preparedCount >= blockCapacity {
 		return
 	}
 	var sources []*source

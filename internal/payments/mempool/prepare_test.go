@@ -68,3 +68,20 @@ func TestLargeBatchIsReadOnce(t *testing.T) {
 		t.Errorf("read %d and checked %d transfers for %d entries, expected %d each", readCount, checkCount, len(payload.GetEntries()), maxPreparedCount+1)
 	}
 }
+
+func TestManySmallBatchesArePreparedInFewSteps(t *testing.T) {
+	const forwarderCount, batchSize, blockSize = 300, 6, 1800
+	c := newCluster(t, pooltest.NewNetwork(t, forwarderCount), 5*blockSize)
+	for index := range 4 {
+		c.appendBlock(pooltest.BuildPayload(t, c.ledger, pooltest.NewFirstTransfers((index+1)*blockSize, blockSize)...))
+	}
+	c.pools[0].CollectForward(c.unexecuted)
+	c.verifier.BatchCount.Store(0)
+	for peer := range forwarderCount {
+		c.forwardBatch(0, peer, encodeTransfers(pooltest.NewFirstTransfers(peer*batchSize, batchSize)...))
+		c.pools[0].PreparePayload(c.unexecuted)
+	}
+	if count := c.verifier.BatchCount.Load(); count < preparationsPerBlock-1 || count > preparationsPerBlock+1 {
+		t.Errorf("the preparation has checked %d batches of signatures, expected about %d", count, preparationsPerBlock)
+	}
+}
