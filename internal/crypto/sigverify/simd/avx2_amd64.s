@@ -17,42 +17,36 @@ loop1:
 	VMOVDQU  256(AX), Y2
 	VMOVDQU  384(AX), Y3
 	VMOVDQU  512(AX), Y4
-	VMOVDQU  constant4000000000000<>+0(SB), Y5
+	VMOVDQU  constant4004000000000000<>+0(SB), Y5
 	VPADDQ   Y5, Y0, Y0
 	VPADDQ   Y5, Y1, Y1
 	VPADDQ   Y5, Y2, Y2
 	VPADDQ   Y5, Y3, Y3
 	VPADDQ   Y5, Y4, Y4
-	VMOVDQU  constant7ffffffffffff<>+0(SB), Y5
+	VMOVDQU  constant4007ffffffffffff<>+0(SB), Y5
 	VPAND    Y5, Y0, Y6
 	VPSRLQ   $0x33, Y4, Y7
 	VPMULUDQ constant13<>+0(SB), Y7, Y7
 	VPADDQ   Y6, Y7, Y6
+	VSUBPD   constant4004000000009800<>+0(SB), Y6, Y6
 	VPAND    Y1, Y5, Y7
 	VPSRLQ   $0x33, Y0, Y0
 	VPADDQ   Y7, Y0, Y0
-	VPAND    Y2, Y5, Y7
+	VMOVDQU  constant4004000000000800<>+0(SB), Y7
+	VSUBPD   Y7, Y0, Y0
+	VPAND    Y2, Y5, Y8
 	VPSRLQ   $0x33, Y1, Y1
-	VPADDQ   Y7, Y1, Y1
-	VPAND    Y3, Y5, Y7
+	VPADDQ   Y8, Y1, Y1
+	VSUBPD   Y7, Y1, Y1
+	VPAND    Y3, Y5, Y8
 	VPSRLQ   $0x33, Y2, Y2
-	VPADDQ   Y7, Y2, Y2
+	VPADDQ   Y8, Y2, Y2
+	VSUBPD   Y7, Y2, Y2
 	VPAND    Y4, Y5, Y4
 	VPSRLQ   $0x33, Y3, Y3
 	VPADDQ   Y4, Y3, Y3
-	VMOVDQU  constant4330000000000000<>+0(SB), Y4
-	VPADDQ   Y4, Y6, Y5
-	VMOVDQU  constant4334000000000000<>+0(SB), Y6
-	VSUBPD   Y6, Y5, Y5
-	VPADDQ   Y4, Y0, Y0
-	VSUBPD   Y6, Y0, Y0
-	VPADDQ   Y4, Y1, Y1
-	VSUBPD   Y6, Y1, Y1
-	VPADDQ   Y4, Y2, Y2
-	VSUBPD   Y6, Y2, Y2
-	VPADDQ   Y4, Y3, Y3
-	VSUBPD   Y6, Y3, Y3
-	VMOVDQU  Y5, (CX)
+	VSUBPD   Y7, Y3, Y3
+	VMOVDQU  Y6, (CX)
 	VMOVDQU  Y0, 128(CX)
 	VMOVDQU  Y1, 256(CX)
 	VMOVDQU  Y2, 384(CX)
@@ -70,11 +64,11 @@ loop2:
 	MOVQ lanes+24(FP), DX
 
 loop3:
-	VMOVDQU     constant4668000000000000<>+0(SB), Y0
+	VMOVDQU     constant4008000000000000<>+0(SB), Y0
 	VMOVAPD     Y0, Y1
 	VMOVDQU     (CX), Y2
 	VFMADD231PD Y2, Y2, Y1
-	VMOVDQU     constant4668000000000003<>+0(SB), Y3
+	VMOVDQU     constant4008000000000003<>+0(SB), Y3
 	VSUBPD      Y3, Y1, Y4
 	VFMSUB231PD Y2, Y2, Y4
 	VADDPD      Y2, Y2, Y2
@@ -183,41 +177,35 @@ loop3:
 	VPADDQ      Y2, Y6, Y2
 	VPSLLQ      $0x04, Y0, Y0
 	VPADDQ      Y2, Y0, Y0
-	VPADDQ      constant506bffffffffff68<>+0(SB), Y4, Y2
-	VPADDQ      constant703ffffffffffd4<>+0(SB), Y1, Y1
-	VPADDQ      constant4053ffffffffffd9<>+0(SB), Y5, Y4
-	VPADDQ      constantfcf3ffffffffffe6<>+0(SB), Y3, Y3
-	VPADDQ      constantb34bffffffffffeb<>+0(SB), Y0, Y0
-	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
+	VPADDQ      constant7b4bffffffffff68<>+0(SB), Y4, Y2
+	VPADDQ      constantbf23ffffffffffd4<>+0(SB), Y1, Y1
+	VPADDQ      constant7f53ffffffffffd9<>+0(SB), Y5, Y4
+	VPADDQ      constant4253ffffffffffe6<>+0(SB), Y3, Y3
+	VPADDQ      constant85ebffffffffffeb<>+0(SB), Y0, Y0
+	VMOVDQU     constant4007ffffffffffff<>+0(SB), Y5
 	VPAND       Y5, Y2, Y6
 	VPSRLQ      $0x33, Y0, Y7
 	VPMULUDQ    constant13<>+0(SB), Y7, Y7
 	VPADDQ      Y6, Y7, Y6
+	VSUBPD      constant4004000000009800<>+0(SB), Y6, Y6
 	VPAND       Y1, Y5, Y7
 	VPSRLQ      $0x33, Y2, Y2
 	VPADDQ      Y7, Y2, Y2
-	VPAND       Y4, Y5, Y7
+	VMOVDQU     constant4004000000000800<>+0(SB), Y7
+	VSUBPD      Y7, Y2, Y2
+	VPAND       Y4, Y5, Y8
 	VPSRLQ      $0x33, Y1, Y1
-	VPADDQ      Y7, Y1, Y1
-	VPAND       Y3, Y5, Y7
+	VPADDQ      Y8, Y1, Y1
+	VSUBPD      Y7, Y1, Y1
+	VPAND       Y3, Y5, Y8
 	VPSRLQ      $0x33, Y4, Y4
-	VPADDQ      Y7, Y4, Y4
+	VPADDQ      Y8, Y4, Y4
+	VSUBPD      Y7, Y4, Y4
 	VPAND       Y0, Y5, Y0
 	VPSRLQ      $0x33, Y3, Y3
 	VPADDQ      Y0, Y3, Y0
-	VMOVDQU     constant4330000000000000<>+0(SB), Y3
-	VPADDQ      Y3, Y6, Y5
-	VMOVDQU     constant4334000000000000<>+0(SB), Y6
-	VSUBPD      Y6, Y5, Y5
-	VPADDQ      Y3, Y2, Y2
-	VSUBPD      Y6, Y2, Y2
-	VPADDQ      Y3, Y1, Y1
-	VSUBPD      Y6, Y1, Y1
-	VPADDQ      Y3, Y4, Y4
-	VSUBPD      Y6, Y4, Y4
-	VPADDQ      Y3, Y0, Y0
-	VSUBPD      Y6, Y0, Y0
-	VMOVDQU     Y5, (CX)
+	VSUBPD      Y7, Y0, Y0
+	VMOVDQU     Y6, (CX)
 	VMOVDQU     Y2, 128(CX)
 	VMOVDQU     Y1, 256(CX)
 	VMOVDQU     Y4, 384(CX)
@@ -233,11 +221,11 @@ last:
 	MOVQ lanes+24(FP), CX
 
 loop4:
-	VMOVDQU     constant4668000000000000<>+0(SB), Y0
+	VMOVDQU     constant4008000000000000<>+0(SB), Y0
 	VMOVAPD     Y0, Y1
 	VMOVDQU     (AX), Y2
 	VFMADD231PD Y2, Y2, Y1
-	VMOVDQU     constant4668000000000003<>+0(SB), Y3
+	VMOVDQU     constant4008000000000003<>+0(SB), Y3
 	VSUBPD      Y3, Y1, Y4
 	VFMSUB231PD Y2, Y2, Y4
 	VADDPD      Y2, Y2, Y2
@@ -346,11 +334,11 @@ loop4:
 	VPADDQ      Y2, Y6, Y2
 	VPSLLQ      $0x04, Y0, Y0
 	VPADDQ      Y2, Y0, Y0
-	VPADDQ      constant5067ffffffffff68<>+0(SB), Y4, Y2
-	VPADDQ      constant6ffffffffffffd4<>+0(SB), Y1, Y1
-	VPADDQ      constant404fffffffffffd9<>+0(SB), Y5, Y4
-	VPADDQ      constantfcefffffffffffe6<>+0(SB), Y3, Y3
-	VPADDQ      constantb347ffffffffffeb<>+0(SB), Y0, Y0
+	VPADDQ      constant3b47ffffffffff68<>+0(SB), Y4, Y2
+	VPADDQ      constant7f1fffffffffffd4<>+0(SB), Y1, Y1
+	VPADDQ      constant3f4fffffffffffd9<>+0(SB), Y5, Y4
+	VPADDQ      constant24fffffffffffe6<>+0(SB), Y3, Y3
+	VPADDQ      constant45e7ffffffffffeb<>+0(SB), Y0, Y0
 	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
 	VPAND       Y5, Y2, Y6
 	VPSRLQ      $0x33, Y0, Y7
@@ -379,17 +367,17 @@ loop4:
 	VZEROUPPER
 	RET
 
-DATA constant7ffffffffffff<>+0(SB)/8, $0x0007ffffffffffff
-DATA constant7ffffffffffff<>+8(SB)/8, $0x0007ffffffffffff
-DATA constant7ffffffffffff<>+16(SB)/8, $0x0007ffffffffffff
-DATA constant7ffffffffffff<>+24(SB)/8, $0x0007ffffffffffff
-GLOBL constant7ffffffffffff<>(SB), RODATA|NOPTR, $32
+DATA constant4004000000000000<>+0(SB)/8, $0x4004000000000000
+DATA constant4004000000000000<>+8(SB)/8, $0x4004000000000000
+DATA constant4004000000000000<>+16(SB)/8, $0x4004000000000000
+DATA constant4004000000000000<>+24(SB)/8, $0x4004000000000000
+GLOBL constant4004000000000000<>(SB), RODATA|NOPTR, $32
 
-DATA constant4000000000000<>+0(SB)/8, $0x0004000000000000
-DATA constant4000000000000<>+8(SB)/8, $0x0004000000000000
-DATA constant4000000000000<>+16(SB)/8, $0x0004000000000000
-DATA constant4000000000000<>+24(SB)/8, $0x0004000000000000
-GLOBL constant4000000000000<>(SB), RODATA|NOPTR, $32
+DATA constant4007ffffffffffff<>+0(SB)/8, $0x4007ffffffffffff
+DATA constant4007ffffffffffff<>+8(SB)/8, $0x4007ffffffffffff
+DATA constant4007ffffffffffff<>+16(SB)/8, $0x4007ffffffffffff
+DATA constant4007ffffffffffff<>+24(SB)/8, $0x4007ffffffffffff
+GLOBL constant4007ffffffffffff<>(SB), RODATA|NOPTR, $32
 
 DATA constant13<>+0(SB)/8, $0x0000000000000013
 DATA constant13<>+8(SB)/8, $0x0000000000000013
@@ -397,89 +385,417 @@ DATA constant13<>+16(SB)/8, $0x0000000000000013
 DATA constant13<>+24(SB)/8, $0x0000000000000013
 GLOBL constant13<>(SB), RODATA|NOPTR, $32
 
-DATA constant4330000000000000<>+0(SB)/8, $0x4330000000000000
-DATA constant4330000000000000<>+8(SB)/8, $0x4330000000000000
-DATA constant4330000000000000<>+16(SB)/8, $0x4330000000000000
-DATA constant4330000000000000<>+24(SB)/8, $0x4330000000000000
-GLOBL constant4330000000000000<>(SB), RODATA|NOPTR, $32
+DATA constant4004000000009800<>+0(SB)/8, $0x4004000000009800
+DATA constant4004000000009800<>+8(SB)/8, $0x4004000000009800
+DATA constant4004000000009800<>+16(SB)/8, $0x4004000000009800
+DATA constant4004000000009800<>+24(SB)/8, $0x4004000000009800
+GLOBL constant4004000000009800<>(SB), RODATA|NOPTR, $32
 
-DATA constant4334000000000000<>+0(SB)/8, $0x4334000000000000
-DATA constant4334000000000000<>+8(SB)/8, $0x4334000000000000
-DATA constant4334000000000000<>+16(SB)/8, $0x4334000000000000
-DATA constant4334000000000000<>+24(SB)/8, $0x4334000000000000
-GLOBL constant4334000000000000<>(SB), RODATA|NOPTR, $32
+DATA constant4004000000000800<>+0(SB)/8, $0x4004000000000800
+DATA constant4004000000000800<>+8(SB)/8, $0x4004000000000800
+DATA constant4004000000000800<>+16(SB)/8, $0x4004000000000800
+DATA constant4004000000000800<>+24(SB)/8, $0x4004000000000800
+GLOBL constant4004000000000800<>(SB), RODATA|NOPTR, $32
 
-DATA constant4668000000000000<>+0(SB)/8, $0x4668000000000000
-DATA constant4668000000000000<>+8(SB)/8, $0x4668000000000000
-DATA constant4668000000000000<>+16(SB)/8, $0x4668000000000000
-DATA constant4668000000000000<>+24(SB)/8, $0x4668000000000000
-GLOBL constant4668000000000000<>(SB), RODATA|NOPTR, $32
+DATA constant4008000000000000<>+0(SB)/8, $0x4008000000000000
+DATA constant4008000000000000<>+8(SB)/8, $0x4008000000000000
+DATA constant4008000000000000<>+16(SB)/8, $0x4008000000000000
+DATA constant4008000000000000<>+24(SB)/8, $0x4008000000000000
+GLOBL constant4008000000000000<>(SB), RODATA|NOPTR, $32
 
-DATA constant4668000000000003<>+0(SB)/8, $0x4668000000000003
-DATA constant4668000000000003<>+8(SB)/8, $0x4668000000000003
-DATA constant4668000000000003<>+16(SB)/8, $0x4668000000000003
-DATA constant4668000000000003<>+24(SB)/8, $0x4668000000000003
-GLOBL constant4668000000000003<>(SB), RODATA|NOPTR, $32
+DATA constant4008000000000003<>+0(SB)/8, $0x4008000000000003
+DATA constant4008000000000003<>+8(SB)/8, $0x4008000000000003
+DATA constant4008000000000003<>+16(SB)/8, $0x4008000000000003
+DATA constant4008000000000003<>+24(SB)/8, $0x4008000000000003
+GLOBL constant4008000000000003<>(SB), RODATA|NOPTR, $32
 
-DATA constant506bffffffffff68<>+0(SB)/8, $0x506bffffffffff68
-DATA constant506bffffffffff68<>+8(SB)/8, $0x506bffffffffff68
-DATA constant506bffffffffff68<>+16(SB)/8, $0x506bffffffffff68
-DATA constant506bffffffffff68<>+24(SB)/8, $0x506bffffffffff68
-GLOBL constant506bffffffffff68<>(SB), RODATA|NOPTR, $32
+DATA constant7b4bffffffffff68<>+0(SB)/8, $0x7b4bffffffffff68
+DATA constant7b4bffffffffff68<>+8(SB)/8, $0x7b4bffffffffff68
+DATA constant7b4bffffffffff68<>+16(SB)/8, $0x7b4bffffffffff68
+DATA constant7b4bffffffffff68<>+24(SB)/8, $0x7b4bffffffffff68
+GLOBL constant7b4bffffffffff68<>(SB), RODATA|NOPTR, $32
 
-DATA constant703ffffffffffd4<>+0(SB)/8, $0x0703ffffffffffd4
-DATA constant703ffffffffffd4<>+8(SB)/8, $0x0703ffffffffffd4
-DATA constant703ffffffffffd4<>+16(SB)/8, $0x0703ffffffffffd4
-DATA constant703ffffffffffd4<>+24(SB)/8, $0x0703ffffffffffd4
-GLOBL constant703ffffffffffd4<>(SB), RODATA|NOPTR, $32
+DATA constantbf23ffffffffffd4<>+0(SB)/8, $0xbf23ffffffffffd4
+DATA constantbf23ffffffffffd4<>+8(SB)/8, $0xbf23ffffffffffd4
+DATA constantbf23ffffffffffd4<>+16(SB)/8, $0xbf23ffffffffffd4
+DATA constantbf23ffffffffffd4<>+24(SB)/8, $0xbf23ffffffffffd4
+GLOBL constantbf23ffffffffffd4<>(SB), RODATA|NOPTR, $32
 
-DATA constant4053ffffffffffd9<>+0(SB)/8, $0x4053ffffffffffd9
-DATA constant4053ffffffffffd9<>+8(SB)/8, $0x4053ffffffffffd9
-DATA constant4053ffffffffffd9<>+16(SB)/8, $0x4053ffffffffffd9
-DATA constant4053ffffffffffd9<>+24(SB)/8, $0x4053ffffffffffd9
-GLOBL constant4053ffffffffffd9<>(SB), RODATA|NOPTR, $32
+DATA constant7f53ffffffffffd9<>+0(SB)/8, $0x7f53ffffffffffd9
+DATA constant7f53ffffffffffd9<>+8(SB)/8, $0x7f53ffffffffffd9
+DATA constant7f53ffffffffffd9<>+16(SB)/8, $0x7f53ffffffffffd9
+DATA constant7f53ffffffffffd9<>+24(SB)/8, $0x7f53ffffffffffd9
+GLOBL constant7f53ffffffffffd9<>(SB), RODATA|NOPTR, $32
 
-DATA constantfcf3ffffffffffe6<>+0(SB)/8, $0xfcf3ffffffffffe6
-DATA constantfcf3ffffffffffe6<>+8(SB)/8, $0xfcf3ffffffffffe6
-DATA constantfcf3ffffffffffe6<>+16(SB)/8, $0xfcf3ffffffffffe6
-DATA constantfcf3ffffffffffe6<>+24(SB)/8, $0xfcf3ffffffffffe6
-GLOBL constantfcf3ffffffffffe6<>(SB), RODATA|NOPTR, $32
+DATA constant4253ffffffffffe6<>+0(SB)/8, $0x4253ffffffffffe6
+DATA constant4253ffffffffffe6<>+8(SB)/8, $0x4253ffffffffffe6
+DATA constant4253ffffffffffe6<>+16(SB)/8, $0x4253ffffffffffe6
+DATA constant4253ffffffffffe6<>+24(SB)/8, $0x4253ffffffffffe6
+GLOBL constant4253ffffffffffe6<>(SB), RODATA|NOPTR, $32
 
-DATA constantb34bffffffffffeb<>+0(SB)/8, $0xb34bffffffffffeb
-DATA constantb34bffffffffffeb<>+8(SB)/8, $0xb34bffffffffffeb
-DATA constantb34bffffffffffeb<>+16(SB)/8, $0xb34bffffffffffeb
-DATA constantb34bffffffffffeb<>+24(SB)/8, $0xb34bffffffffffeb
-GLOBL constantb34bffffffffffeb<>(SB), RODATA|NOPTR, $32
+DATA constant85ebffffffffffeb<>+0(SB)/8, $0x85ebffffffffffeb
+DATA constant85ebffffffffffeb<>+8(SB)/8, $0x85ebffffffffffeb
+DATA constant85ebffffffffffeb<>+16(SB)/8, $0x85ebffffffffffeb
+DATA constant85ebffffffffffeb<>+24(SB)/8, $0x85ebffffffffffeb
+GLOBL constant85ebffffffffffeb<>(SB), RODATA|NOPTR, $32
 
-DATA constant5067ffffffffff68<>+0(SB)/8, $0x5067ffffffffff68
-DATA constant5067ffffffffff68<>+8(SB)/8, $0x5067ffffffffff68
-DATA constant5067ffffffffff68<>+16(SB)/8, $0x5067ffffffffff68
-DATA constant5067ffffffffff68<>+24(SB)/8, $0x5067ffffffffff68
-GLOBL constant5067ffffffffff68<>(SB), RODATA|NOPTR, $32
+DATA constant7ffffffffffff<>+0(SB)/8, $0x0007ffffffffffff
+DATA constant7ffffffffffff<>+8(SB)/8, $0x0007ffffffffffff
+DATA constant7ffffffffffff<>+16(SB)/8, $0x0007ffffffffffff
+DATA constant7ffffffffffff<>+24(SB)/8, $0x0007ffffffffffff
+GLOBL constant7ffffffffffff<>(SB), RODATA|NOPTR, $32
 
-DATA constant6ffffffffffffd4<>+0(SB)/8, $0x06ffffffffffffd4
-DATA constant6ffffffffffffd4<>+8(SB)/8, $0x06ffffffffffffd4
-DATA constant6ffffffffffffd4<>+16(SB)/8, $0x06ffffffffffffd4
-DATA constant6ffffffffffffd4<>+24(SB)/8, $0x06ffffffffffffd4
-GLOBL constant6ffffffffffffd4<>(SB), RODATA|NOPTR, $32
+DATA constant3b47ffffffffff68<>+0(SB)/8, $0x3b47ffffffffff68
+DATA constant3b47ffffffffff68<>+8(SB)/8, $0x3b47ffffffffff68
+DATA constant3b47ffffffffff68<>+16(SB)/8, $0x3b47ffffffffff68
+DATA constant3b47ffffffffff68<>+24(SB)/8, $0x3b47ffffffffff68
+GLOBL constant3b47ffffffffff68<>(SB), RODATA|NOPTR, $32
 
-DATA constant404fffffffffffd9<>+0(SB)/8, $0x404fffffffffffd9
-DATA constant404fffffffffffd9<>+8(SB)/8, $0x404fffffffffffd9
-DATA constant404fffffffffffd9<>+16(SB)/8, $0x404fffffffffffd9
-DATA constant404fffffffffffd9<>+24(SB)/8, $0x404fffffffffffd9
-GLOBL constant404fffffffffffd9<>(SB), RODATA|NOPTR, $32
+DATA constant7f1fffffffffffd4<>+0(SB)/8, $0x7f1fffffffffffd4
+DATA constant7f1fffffffffffd4<>+8(SB)/8, $0x7f1fffffffffffd4
+DATA constant7f1fffffffffffd4<>+16(SB)/8, $0x7f1fffffffffffd4
+DATA constant7f1fffffffffffd4<>+24(SB)/8, $0x7f1fffffffffffd4
+GLOBL constant7f1fffffffffffd4<>(SB), RODATA|NOPTR, $32
 
-DATA constantfcefffffffffffe6<>+0(SB)/8, $0xfcefffffffffffe6
-DATA constantfcefffffffffffe6<>+8(SB)/8, $0xfcefffffffffffe6
-DATA constantfcefffffffffffe6<>+16(SB)/8, $0xfcefffffffffffe6
-DATA constantfcefffffffffffe6<>+24(SB)/8, $0xfcefffffffffffe6
-GLOBL constantfcefffffffffffe6<>(SB), RODATA|NOPTR, $32
+DATA constant3f4fffffffffffd9<>+0(SB)/8, $0x3f4fffffffffffd9
+DATA constant3f4fffffffffffd9<>+8(SB)/8, $0x3f4fffffffffffd9
+DATA constant3f4fffffffffffd9<>+16(SB)/8, $0x3f4fffffffffffd9
+DATA constant3f4fffffffffffd9<>+24(SB)/8, $0x3f4fffffffffffd9
+GLOBL constant3f4fffffffffffd9<>(SB), RODATA|NOPTR, $32
 
-DATA constantb347ffffffffffeb<>+0(SB)/8, $0xb347ffffffffffeb
-DATA constantb347ffffffffffeb<>+8(SB)/8, $0xb347ffffffffffeb
-DATA constantb347ffffffffffeb<>+16(SB)/8, $0xb347ffffffffffeb
-DATA constantb347ffffffffffeb<>+24(SB)/8, $0xb347ffffffffffeb
-GLOBL constantb347ffffffffffeb<>(SB), RODATA|NOPTR, $32
+DATA constant24fffffffffffe6<>+0(SB)/8, $0x024fffffffffffe6
+DATA constant24fffffffffffe6<>+8(SB)/8, $0x024fffffffffffe6
+DATA constant24fffffffffffe6<>+16(SB)/8, $0x024fffffffffffe6
+DATA constant24fffffffffffe6<>+24(SB)/8, $0x024fffffffffffe6
+GLOBL constant24fffffffffffe6<>(SB), RODATA|NOPTR, $32
+
+DATA constant45e7ffffffffffeb<>+0(SB)/8, $0x45e7ffffffffffeb
+DATA constant45e7ffffffffffeb<>+8(SB)/8, $0x45e7ffffffffffeb
+DATA constant45e7ffffffffffeb<>+16(SB)/8, $0x45e7ffffffffffeb
+DATA constant45e7ffffffffffeb<>+24(SB)/8, $0x45e7ffffffffffeb
+GLOBL constant45e7ffffffffffeb<>(SB), RODATA|NOPTR, $32
+
+// func convertTermsAVX2(points *uint64)
+// Requires: AVX, AVX2
+TEXT ·convertTermsAVX2(SB), $0-8
+	MOVQ points+0(FP), AX
+	MOVQ $0x00000010, CX
+
+loop5:
+	VMOVDQU  (AX), Y0
+	VMOVDQU  128(AX), Y1
+	VMOVDQU  256(AX), Y2
+	VMOVDQU  384(AX), Y3
+	VMOVDQU  512(AX), Y4
+	VMOVDQU  constant4004000000000000<>+0(SB), Y5
+	VPADDQ   Y5, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y5, Y2, Y2
+	VPADDQ   Y5, Y3, Y3
+	VPADDQ   Y5, Y4, Y4
+	VMOVDQU  constant4007ffffffffffff<>+0(SB), Y6
+	VPAND    Y6, Y0, Y7
+	VPSRLQ   $0x33, Y4, Y8
+	VPMULUDQ constant13<>+0(SB), Y8, Y8
+	VPADDQ   Y7, Y8, Y7
+	VSUBPD   constant4004000000009800<>+0(SB), Y7, Y7
+	VPAND    Y1, Y6, Y8
+	VPSRLQ   $0x33, Y0, Y0
+	VPADDQ   Y8, Y0, Y0
+	VMOVDQU  constant4004000000000800<>+0(SB), Y8
+	VSUBPD   Y8, Y0, Y0
+	VPAND    Y2, Y6, Y9
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y9, Y1, Y1
+	VSUBPD   Y8, Y1, Y1
+	VPAND    Y3, Y6, Y9
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y9, Y2, Y2
+	VSUBPD   Y8, Y2, Y2
+	VPAND    Y4, Y6, Y4
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y4, Y3, Y3
+	VSUBPD   Y8, Y3, Y3
+	VMOVDQU  Y7, (AX)
+	VMOVDQU  Y0, 128(AX)
+	VMOVDQU  Y1, 256(AX)
+	VMOVDQU  Y2, 384(AX)
+	VMOVDQU  Y3, 512(AX)
+	VMOVDQU  640(AX), Y0
+	VMOVDQU  768(AX), Y1
+	VMOVDQU  896(AX), Y2
+	VMOVDQU  1024(AX), Y3
+	VMOVDQU  1152(AX), Y4
+	VPADDQ   Y5, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y5, Y2, Y2
+	VPADDQ   Y5, Y3, Y3
+	VPADDQ   Y5, Y4, Y4
+	VPAND    Y0, Y6, Y7
+	VPSRLQ   $0x33, Y4, Y9
+	VPMULUDQ constant13<>+0(SB), Y9, Y9
+	VPADDQ   Y7, Y9, Y7
+	VSUBPD   constant4004000000009800<>+0(SB), Y7, Y7
+	VPAND    Y1, Y6, Y9
+	VPSRLQ   $0x33, Y0, Y0
+	VPADDQ   Y9, Y0, Y0
+	VSUBPD   Y8, Y0, Y0
+	VPAND    Y2, Y6, Y9
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y9, Y1, Y1
+	VSUBPD   Y8, Y1, Y1
+	VPAND    Y3, Y6, Y9
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y9, Y2, Y2
+	VSUBPD   Y8, Y2, Y2
+	VPAND    Y4, Y6, Y4
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y4, Y3, Y3
+	VSUBPD   Y8, Y3, Y3
+	VMOVDQU  Y7, 640(AX)
+	VMOVDQU  Y0, 768(AX)
+	VMOVDQU  Y1, 896(AX)
+	VMOVDQU  Y2, 1024(AX)
+	VMOVDQU  Y3, 1152(AX)
+	VMOVDQU  1280(AX), Y0
+	VMOVDQU  1408(AX), Y1
+	VMOVDQU  1536(AX), Y2
+	VMOVDQU  1664(AX), Y3
+	VMOVDQU  1792(AX), Y4
+	VPADDQ   Y5, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y5, Y2, Y2
+	VPADDQ   Y5, Y3, Y3
+	VPADDQ   Y5, Y4, Y4
+	VPAND    Y0, Y6, Y7
+	VPSRLQ   $0x33, Y4, Y9
+	VPMULUDQ constant13<>+0(SB), Y9, Y9
+	VPADDQ   Y7, Y9, Y7
+	VSUBPD   constant4004000000009800<>+0(SB), Y7, Y7
+	VPAND    Y1, Y6, Y9
+	VPSRLQ   $0x33, Y0, Y0
+	VPADDQ   Y9, Y0, Y0
+	VSUBPD   Y8, Y0, Y0
+	VPAND    Y2, Y6, Y9
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y9, Y1, Y1
+	VSUBPD   Y8, Y1, Y1
+	VPAND    Y3, Y6, Y9
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y9, Y2, Y2
+	VSUBPD   Y8, Y2, Y2
+	VPAND    Y4, Y6, Y4
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y4, Y3, Y3
+	VSUBPD   Y8, Y3, Y3
+	VMOVDQU  Y7, 1280(AX)
+	VMOVDQU  Y0, 1408(AX)
+	VMOVDQU  Y1, 1536(AX)
+	VMOVDQU  Y2, 1664(AX)
+	VMOVDQU  Y3, 1792(AX)
+	VMOVDQU  1920(AX), Y0
+	VMOVDQU  2048(AX), Y1
+	VMOVDQU  2176(AX), Y2
+	VMOVDQU  2304(AX), Y3
+	VMOVDQU  2432(AX), Y4
+	VPADDQ   Y5, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y5, Y2, Y2
+	VPADDQ   Y5, Y3, Y3
+	VPADDQ   Y5, Y4, Y4
+	VPAND    Y0, Y6, Y5
+	VPSRLQ   $0x33, Y4, Y7
+	VPMULUDQ constant13<>+0(SB), Y7, Y7
+	VPADDQ   Y5, Y7, Y5
+	VSUBPD   constant4004000000009800<>+0(SB), Y5, Y5
+	VPAND    Y1, Y6, Y7
+	VPSRLQ   $0x33, Y0, Y0
+	VPADDQ   Y7, Y0, Y0
+	VSUBPD   Y8, Y0, Y0
+	VPAND    Y2, Y6, Y7
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y7, Y1, Y1
+	VSUBPD   Y8, Y1, Y1
+	VPAND    Y3, Y6, Y7
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y7, Y2, Y2
+	VSUBPD   Y8, Y2, Y2
+	VPAND    Y4, Y6, Y4
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y4, Y3, Y3
+	VSUBPD   Y8, Y3, Y3
+	VMOVDQU  Y5, 1920(AX)
+	VMOVDQU  Y0, 2048(AX)
+	VMOVDQU  Y1, 2176(AX)
+	VMOVDQU  Y2, 2304(AX)
+	VMOVDQU  Y3, 2432(AX)
+	ADDQ     $0x20, AX
+	SUBQ     $0x04, CX
+	JGT      loop5
+	VZEROUPPER
+	RET
+
+// func convertBucketsAVX2(buckets *uint64)
+// Requires: AVX, AVX2
+TEXT ·convertBucketsAVX2(SB), $0-8
+	MOVQ buckets+0(FP), AX
+	MOVQ $0x00000008, CX
+
+loop6:
+	VMOVDQU  (AX), Y0
+	VMOVDQU  constant4004000000000000<>+0(SB), Y1
+	VADDPD   Y1, Y0, Y0
+	VMOVDQU  64(AX), Y2
+	VADDPD   Y1, Y2, Y2
+	VMOVDQU  128(AX), Y3
+	VADDPD   Y1, Y3, Y3
+	VMOVDQU  192(AX), Y4
+	VADDPD   Y1, Y4, Y4
+	VMOVDQU  256(AX), Y5
+	VADDPD   Y1, Y5, Y5
+	VPADDQ   constantc003ffffffffffed<>+0(SB), Y0, Y0
+	VMOVDQU  constantc003ffffffffffff<>+0(SB), Y6
+	VPADDQ   Y6, Y2, Y2
+	VPADDQ   Y6, Y3, Y3
+	VPADDQ   Y6, Y4, Y4
+	VPADDQ   Y6, Y5, Y5
+	VMOVDQU  constant7ffffffffffff<>+0(SB), Y7
+	VPAND    Y7, Y0, Y8
+	VPSRLQ   $0x33, Y5, Y9
+	VPMULUDQ constant13<>+0(SB), Y9, Y9
+	VPADDQ   Y8, Y9, Y8
+	VPAND    Y2, Y7, Y9
+	VPSRLQ   $0x33, Y0, Y0
+	VPADDQ   Y9, Y0, Y0
+	VPAND    Y3, Y7, Y9
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y9, Y2, Y2
+	VPAND    Y4, Y7, Y9
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y9, Y3, Y3
+	VPAND    Y5, Y7, Y5
+	VPSRLQ   $0x33, Y4, Y4
+	VPADDQ   Y5, Y4, Y4
+	VMOVDQU  Y8, (AX)
+	VMOVDQU  Y0, 64(AX)
+	VMOVDQU  Y2, 128(AX)
+	VMOVDQU  Y3, 192(AX)
+	VMOVDQU  Y4, 256(AX)
+	VMOVDQU  320(AX), Y0
+	VADDPD   Y1, Y0, Y0
+	VMOVDQU  384(AX), Y2
+	VADDPD   Y1, Y2, Y2
+	VMOVDQU  448(AX), Y3
+	VADDPD   Y1, Y3, Y3
+	VMOVDQU  512(AX), Y4
+	VADDPD   Y1, Y4, Y4
+	VMOVDQU  576(AX), Y5
+	VADDPD   Y1, Y5, Y5
+	VPADDQ   constantc003ffffffffffed<>+0(SB), Y0, Y0
+	VPADDQ   Y6, Y2, Y2
+	VPADDQ   Y6, Y3, Y3
+	VPADDQ   Y6, Y4, Y4
+	VPADDQ   Y6, Y5, Y5
+	VPAND    Y0, Y7, Y8
+	VPSRLQ   $0x33, Y5, Y9
+	VPMULUDQ constant13<>+0(SB), Y9, Y9
+	VPADDQ   Y8, Y9, Y8
+	VPAND    Y2, Y7, Y9
+	VPSRLQ   $0x33, Y0, Y0
+	VPADDQ   Y9, Y0, Y0
+	VPAND    Y3, Y7, Y9
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y9, Y2, Y2
+	VPAND    Y4, Y7, Y9
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y9, Y3, Y3
+	VPAND    Y5, Y7, Y5
+	VPSRLQ   $0x33, Y4, Y4
+	VPADDQ   Y5, Y4, Y4
+	VMOVDQU  Y8, 320(AX)
+	VMOVDQU  Y0, 384(AX)
+	VMOVDQU  Y2, 448(AX)
+	VMOVDQU  Y3, 512(AX)
+	VMOVDQU  Y4, 576(AX)
+	VMOVDQU  960(AX), Y0
+	VADDPD   Y1, Y0, Y0
+	VMOVDQU  1024(AX), Y2
+	VADDPD   Y1, Y2, Y2
+	VMOVDQU  1088(AX), Y3
+	VADDPD   Y1, Y3, Y3
+	VMOVDQU  1152(AX), Y4
+	VADDPD   Y1, Y4, Y4
+	VMOVDQU  1216(AX), Y5
+	VADDPD   Y1, Y5, Y1
+	VPADDQ   constantc003ffffffffffed<>+0(SB), Y0, Y0
+	VPADDQ   Y6, Y2, Y2
+	VPADDQ   Y6, Y3, Y3
+	VPADDQ   Y6, Y4, Y4
+	VPADDQ   Y6, Y1, Y1
+	VPAND    Y0, Y7, Y5
+	VPSRLQ   $0x33, Y1, Y6
+	VPMULUDQ constant13<>+0(SB), Y6, Y6
+	VPADDQ   Y5, Y6, Y5
+	VPAND    Y2, Y7, Y6
+	VPSRLQ   $0x33, Y0, Y0
+	VPADDQ   Y6, Y0, Y0
+	VPAND    Y3, Y7, Y6
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y6, Y2, Y2
+	VPAND    Y4, Y7, Y6
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y6, Y3, Y3
+	VPAND    Y1, Y7, Y1
+	VPSRLQ   $0x33, Y4, Y4
+	VPADDQ   Y1, Y4, Y1
+	VMOVDQU  Y5, 960(AX)
+	VMOVDQU  Y0, 1024(AX)
+	VMOVDQU  Y2, 1088(AX)
+	VMOVDQU  Y3, 1152(AX)
+	VMOVDQU  Y1, 1216(AX)
+	VMOVDQU  640(AX), Y0
+	VMOVDQU  704(AX), Y1
+	VMOVDQU  768(AX), Y2
+	VMOVDQU  832(AX), Y3
+	VMOVDQU  896(AX), Y4
+	VPAND    Y0, Y7, Y5
+	VPSRLQ   $0x33, Y4, Y6
+	VPMULUDQ constant13<>+0(SB), Y6, Y6
+	VPADDQ   Y5, Y6, Y5
+	VPAND    Y1, Y7, Y6
+	VPSRLQ   $0x33, Y0, Y0
+	VPADDQ   Y6, Y0, Y0
+	VPAND    Y2, Y7, Y6
+	VPSRLQ   $0x33, Y1, Y1
+	VPADDQ   Y6, Y1, Y1
+	VPAND    Y3, Y7, Y6
+	VPSRLQ   $0x33, Y2, Y2
+	VPADDQ   Y6, Y2, Y2
+	VPAND    Y4, Y7, Y4
+	VPSRLQ   $0x33, Y3, Y3
+	VPADDQ   Y4, Y3, Y3
+	VMOVDQU  Y5, 640(AX)
+	VMOVDQU  Y0, 704(AX)
+	VMOVDQU  Y1, 768(AX)
+	VMOVDQU  Y2, 832(AX)
+	VMOVDQU  Y3, 896(AX)
+	ADDQ     $0x20, AX
+	SUBQ     $0x04, CX
+	JGT      loop6
+	VZEROUPPER
+	RET
+
+DATA constantc003ffffffffffed<>+0(SB)/8, $0xc003ffffffffffed
+DATA constantc003ffffffffffed<>+8(SB)/8, $0xc003ffffffffffed
+DATA constantc003ffffffffffed<>+16(SB)/8, $0xc003ffffffffffed
+DATA constantc003ffffffffffed<>+24(SB)/8, $0xc003ffffffffffed
+GLOBL constantc003ffffffffffed<>(SB), RODATA|NOPTR, $32
+
+DATA constantc003ffffffffffff<>+0(SB)/8, $0xc003ffffffffffff
+DATA constantc003ffffffffffff<>+8(SB)/8, $0xc003ffffffffffff
+DATA constantc003ffffffffffff<>+16(SB)/8, $0xc003ffffffffffff
+DATA constantc003ffffffffffff<>+24(SB)/8, $0xc003ffffffffffff
+GLOBL constantc003ffffffffffff<>(SB), RODATA|NOPTR, $32
 
 // func addBatchAVX2(out *uint64, a *uint64, b *uint64)
 // Requires: AVX, AVX2
@@ -489,7 +805,7 @@ TEXT ·addBatchAVX2(SB), $0-24
 	MOVQ b+16(FP), DX
 	MOVQ $0x00000010, BX
 
-loop5:
+loop7:
 	VMOVDQU  (CX), Y0
 	VMOVDQU  128(CX), Y1
 	VMOVDQU  256(CX), Y2
@@ -531,7 +847,7 @@ loop5:
 	ADDQ     $0x20, CX
 	ADDQ     $0x20, DX
 	SUBQ     $0x04, BX
-	JGT      loop5
+	JGT      loop7
 	VZEROUPPER
 	RET
 
@@ -543,7 +859,7 @@ TEXT ·subtractBatchAVX2(SB), $0-24
 	MOVQ b+16(FP), DX
 	MOVQ $0x00000010, BX
 
-loop6:
+loop8:
 	VMOVDQU  (CX), Y0
 	VMOVDQU  128(CX), Y1
 	VMOVDQU  256(CX), Y2
@@ -591,7 +907,7 @@ loop6:
 	ADDQ     $0x20, CX
 	ADDQ     $0x20, DX
 	SUBQ     $0x04, BX
-	JGT      loop6
+	JGT      loop8
 	VZEROUPPER
 	RET
 
@@ -726,7 +1042,7 @@ TEXT ·classifyBatchAVX2(SB), $0-12
 	MOVQ $0x00000000, DX
 	MOVQ $0x00000010, BX
 
-loop7:
+loop9:
 	VMOVDQU   (AX), Y0
 	VMOVDQU   128(AX), Y1
 	VMOVDQU   256(AX), Y2
@@ -789,7 +1105,7 @@ loop7:
 	RORW      $0x04, DX
 	ADDQ      $0x20, AX
 	SUBQ      $0x04, BX
-	JGT       loop7
+	JGT       loop9
 	MOVW      CX, zeroLanes+8(FP)
 	MOVW      DX, oddLanes+10(FP)
 	VZEROUPPER
@@ -819,17 +1135,17 @@ TEXT ·multiplyBatchAVX2(SB), $160-24
 	MOVQ b+16(FP), DX
 	MOVQ $0x00000010, BX
 
-loop8:
+loop10:
 	VMOVDQU     (CX), Y0
-	VMOVDQU     constant4330000000000000<>+0(SB), Y1
+	VMOVDQU     constant4000000000000000<>+0(SB), Y1
 	VPADDQ      Y1, Y0, Y0
 	VSUBPD      Y1, Y0, Y0
 	VMOVDQU     (DX), Y2
 	VPADDQ      Y1, Y2, Y2
 	VSUBPD      Y1, Y2, Y2
-	VMOVAPD     constant4660000000000000<>+0(SB), Y3
+	VMOVAPD     Y1, Y3
 	VFMADD231PD Y0, Y2, Y3
-	VSUBPD      constant4660000000000003<>+0(SB), Y3, Y4
+	VSUBPD      constant4000000000000003<>+0(SB), Y3, Y4
 	VFMSUB231PD Y0, Y2, Y4
 	VMOVDQU     128(DX), Y5
 	VPADDQ      Y1, Y5, Y5
@@ -837,266 +1153,265 @@ loop8:
 	VMOVDQU     128(CX), Y6
 	VPADDQ      Y1, Y6, Y6
 	VSUBPD      Y1, Y6, Y6
-	VMOVDQU     constant4660000000000000<>+0(SB), Y7
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y0, Y5, Y8
-	VMOVDQU     constant4660000000000003<>+0(SB), Y9
-	VSUBPD      Y9, Y8, Y10
-	VFMSUB231PD Y0, Y5, Y10
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y0, Y5, Y7
+	VMOVDQU     constant4000000000000003<>+0(SB), Y8
+	VSUBPD      Y8, Y7, Y9
+	VFMSUB231PD Y0, Y5, Y9
+	VPADDQ      Y3, Y9, Y3
+	VMOVAPD     Y1, Y9
+	VFMADD231PD Y6, Y2, Y9
+	VSUBPD      Y8, Y9, Y10
+	VFMSUB231PD Y6, Y2, Y10
+	VPADDQ      Y7, Y9, Y7
 	VPADDQ      Y3, Y10, Y3
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y6, Y2, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y6, Y2, Y11
-	VPADDQ      Y8, Y10, Y8
-	VPADDQ      Y3, Y11, Y3
-	VMOVDQU     256(DX), Y10
+	VMOVDQU     256(DX), Y9
+	VPADDQ      Y1, Y9, Y9
+	VSUBPD      Y1, Y9, Y9
+	VMOVDQU     256(CX), Y10
 	VPADDQ      Y1, Y10, Y10
 	VSUBPD      Y1, Y10, Y10
-	VMOVDQU     256(CX), Y11
-	VPADDQ      Y1, Y11, Y11
-	VSUBPD      Y1, Y11, Y11
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y0, Y10, Y12
-	VSUBPD      Y9, Y12, Y13
-	VFMSUB231PD Y0, Y10, Y13
-	VPADDQ      Y8, Y13, Y8
-	VMOVAPD     Y7, Y13
-	VFMADD231PD Y6, Y5, Y13
-	VSUBPD      Y9, Y13, Y14
-	VFMSUB231PD Y6, Y5, Y14
-	VPADDQ      Y12, Y13, Y12
-	VPADDQ      Y8, Y14, Y8
-	VMOVAPD     Y7, Y13
-	VFMADD231PD Y11, Y2, Y13
-	VSUBPD      Y9, Y13, Y14
-	VFMSUB231PD Y11, Y2, Y14
-	VPADDQ      Y12, Y13, Y12
-	VPADDQ      Y8, Y14, Y8
-	VMOVDQU     384(DX), Y13
-	VPADDQ      Y1, Y13, Y13
-	VSUBPD      Y1, Y13, Y13
-	VMOVDQU     384(CX), Y14
-	VPADDQ      Y1, Y14, Y14
-	VSUBPD      Y1, Y14, Y14
-	VMOVAPD     Y7, Y15
-	VFMADD231PD Y0, Y13, Y15
-	VMOVDQU     Y8, (SI)
-	VSUBPD      Y9, Y15, Y8
-	VFMSUB231PD Y0, Y13, Y8
-	VPADDQ      Y12, Y8, Y8
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y6, Y10, Y12
-	VMOVDQU     Y3, 32(SI)
-	VSUBPD      Y9, Y12, Y3
-	VFMSUB231PD Y6, Y10, Y3
-	VPADDQ      Y15, Y12, Y12
-	VPADDQ      Y8, Y3, Y3
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y11, Y5, Y8
-	VSUBPD      Y9, Y8, Y15
-	VFMSUB231PD Y11, Y5, Y15
-	VPADDQ      Y12, Y8, Y8
-	VPADDQ      Y3, Y15, Y3
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y14, Y2, Y12
-	VSUBPD      Y9, Y12, Y15
-	VFMSUB231PD Y14, Y2, Y15
-	VPADDQ      Y8, Y12, Y8
-	VPADDQ      Y3, Y15, Y3
-	VMOVDQU     512(DX), Y12
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y0, Y9, Y11
+	VSUBPD      Y8, Y11, Y12
+	VFMSUB231PD Y0, Y9, Y12
+	VPADDQ      Y7, Y12, Y7
+	VMOVAPD     Y1, Y12
+	VFMADD231PD Y6, Y5, Y12
+	VSUBPD      Y8, Y12, Y13
+	VFMSUB231PD Y6, Y5, Y13
+	VPADDQ      Y11, Y12, Y11
+	VPADDQ      Y7, Y13, Y7
+	VMOVAPD     Y1, Y12
+	VFMADD231PD Y10, Y2, Y12
+	VSUBPD      Y8, Y12, Y13
+	VFMSUB231PD Y10, Y2, Y13
+	VPADDQ      Y11, Y12, Y11
+	VPADDQ      Y7, Y13, Y7
+	VMOVDQU     384(DX), Y12
 	VPADDQ      Y1, Y12, Y12
 	VSUBPD      Y1, Y12, Y12
+	VMOVDQU     384(CX), Y13
+	VPADDQ      Y1, Y13, Y13
+	VSUBPD      Y1, Y13, Y13
+	VMOVAPD     Y1, Y14
+	VFMADD231PD Y0, Y12, Y14
+	VSUBPD      Y8, Y14, Y15
+	VFMSUB231PD Y0, Y12, Y15
+	VPADDQ      Y11, Y15, Y11
+	VMOVAPD     Y1, Y15
+	VFMADD231PD Y6, Y9, Y15
+	VMOVDQU     Y7, (SI)
+	VSUBPD      Y8, Y15, Y7
+	VFMSUB231PD Y6, Y9, Y7
+	VPADDQ      Y14, Y15, Y14
+	VPADDQ      Y11, Y7, Y7
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y10, Y5, Y11
+	VSUBPD      Y8, Y11, Y15
+	VFMSUB231PD Y10, Y5, Y15
+	VPADDQ      Y14, Y11, Y11
+	VPADDQ      Y7, Y15, Y7
+	VMOVAPD     Y1, Y14
+	VFMADD231PD Y13, Y2, Y14
+	VSUBPD      Y8, Y14, Y15
+	VFMSUB231PD Y13, Y2, Y15
+	VPADDQ      Y11, Y14, Y11
+	VPADDQ      Y7, Y15, Y7
+	VMOVDQU     512(DX), Y14
+	VPADDQ      Y1, Y14, Y14
+	VSUBPD      Y1, Y14, Y14
 	VMOVDQU     512(CX), Y15
 	VPADDQ      Y1, Y15, Y15
-	VSUBPD      Y1, Y15, Y1
-	VMOVAPD     Y7, Y15
-	VFMADD231PD Y0, Y12, Y15
+	VSUBPD      Y1, Y15, Y15
+	VMOVDQU     Y7, 32(SI)
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y0, Y14, Y7
 	VMOVDQU     Y3, 64(SI)
-	VSUBPD      Y9, Y15, Y3
-	VFMSUB231PD Y0, Y12, Y3
-	VPADDQ      Y8, Y3, Y0
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y6, Y13, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y6, Y13, Y8
-	VPADDQ      Y15, Y3, Y3
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y11, Y10, Y8
-	VSUBPD      Y9, Y8, Y15
-	VFMSUB231PD Y11, Y10, Y15
-	VPADDQ      Y3, Y8, Y3
-	VPADDQ      Y0, Y15, Y0
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y14, Y5, Y8
-	VSUBPD      Y9, Y8, Y15
-	VFMSUB231PD Y14, Y5, Y15
-	VPADDQ      Y3, Y8, Y3
-	VPADDQ      Y0, Y15, Y0
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y1, Y2, Y8
-	VSUBPD      Y9, Y8, Y15
-	VFMSUB231PD Y1, Y2, Y15
-	VPADDQ      Y3, Y8, Y2
-	VPADDQ      Y0, Y15, Y0
-	VMOVAPD     Y7, Y3
+	VSUBPD      Y8, Y7, Y3
+	VFMSUB231PD Y0, Y14, Y3
+	VPADDQ      Y11, Y3, Y0
+	VMOVAPD     Y1, Y3
 	VFMADD231PD Y6, Y12, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y6, Y12, Y8
-	VPADDQ      Y2, Y8, Y2
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y11, Y13, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y11, Y13, Y8
+	VSUBPD      Y8, Y3, Y11
+	VFMSUB231PD Y6, Y12, Y11
+	VPADDQ      Y7, Y3, Y3
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y10, Y9, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y10, Y9, Y11
+	VPADDQ      Y3, Y7, Y3
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y13, Y5, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y13, Y5, Y11
+	VPADDQ      Y3, Y7, Y3
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y15, Y2, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y15, Y2, Y11
+	VPADDQ      Y3, Y7, Y2
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y6, Y14, Y3
+	VSUBPD      Y8, Y3, Y7
+	VFMSUB231PD Y6, Y14, Y7
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y10, Y12, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y10, Y12, Y7
 	VPADDQ      Y3, Y6, Y3
-	VPADDQ      Y2, Y8, Y2
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y14, Y10, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y14, Y10, Y8
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y13, Y9, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y13, Y9, Y7
 	VPADDQ      Y3, Y6, Y3
-	VPADDQ      Y2, Y8, Y2
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y1, Y5, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y1, Y5, Y8
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y15, Y5, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y15, Y5, Y7
 	VPADDQ      Y3, Y6, Y3
-	VPADDQ      Y2, Y8, Y2
+	VPADDQ      Y2, Y7, Y2
 	VPADDQ      Y4, Y2, Y4
 	VPADDQ      Y2, Y2, Y5
 	VPADDQ      Y4, Y5, Y4
 	VPSLLQ      $0x04, Y2, Y2
 	VPADDQ      Y4, Y2, Y2
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y11, Y12, Y4
-	VSUBPD      Y9, Y4, Y5
-	VFMSUB231PD Y11, Y12, Y5
+	VMOVAPD     Y1, Y4
+	VFMADD231PD Y10, Y14, Y4
+	VSUBPD      Y8, Y4, Y5
+	VFMSUB231PD Y10, Y14, Y5
 	VPADDQ      Y3, Y5, Y3
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y14, Y13, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y14, Y13, Y6
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y13, Y12, Y5
+	VSUBPD      Y8, Y5, Y6
+	VFMSUB231PD Y13, Y12, Y6
 	VPADDQ      Y4, Y5, Y4
 	VPADDQ      Y3, Y6, Y3
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y1, Y10, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y1, Y10, Y6
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y15, Y9, Y5
+	VSUBPD      Y8, Y5, Y6
+	VFMSUB231PD Y15, Y9, Y6
 	VPADDQ      Y4, Y5, Y4
 	VPADDQ      Y3, Y6, Y3
-	VPADDQ      32(SI), Y3, Y5
+	VPADDQ      64(SI), Y3, Y5
 	VPADDQ      Y3, Y3, Y6
 	VPADDQ      Y5, Y6, Y5
 	VPSLLQ      $0x04, Y3, Y3
 	VPADDQ      Y5, Y3, Y3
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y14, Y12, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y14, Y12, Y6
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y13, Y14, Y5
+	VSUBPD      Y8, Y5, Y6
+	VFMSUB231PD Y13, Y14, Y6
 	VPADDQ      Y4, Y6, Y4
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y1, Y13, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y1, Y13, Y8
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y15, Y12, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y15, Y12, Y7
 	VPADDQ      Y5, Y6, Y5
-	VPADDQ      Y4, Y8, Y4
+	VPADDQ      Y4, Y7, Y4
 	VPADDQ      (SI), Y4, Y6
-	VPADDQ      Y4, Y4, Y8
-	VPADDQ      Y6, Y8, Y6
+	VPADDQ      Y4, Y4, Y7
+	VPADDQ      Y6, Y7, Y6
 	VPSLLQ      $0x04, Y4, Y4
 	VPADDQ      Y6, Y4, Y4
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y1, Y12, Y6
-	VSUBPD      Y9, Y6, Y7
-	VFMSUB231PD Y1, Y12, Y7
-	VPADDQ      Y5, Y7, Y1
-	VPADDQ      64(SI), Y1, Y5
-	VPADDQ      Y1, Y1, Y7
-	VPADDQ      Y5, Y7, Y5
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y5, Y1, Y1
+	VMOVAPD     Y1, Y1
+	VFMADD231PD Y15, Y14, Y1
+	VSUBPD      Y8, Y1, Y6
+	VFMSUB231PD Y15, Y14, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      32(SI), Y5, Y6
+	VPADDQ      Y5, Y5, Y7
+	VPADDQ      Y6, Y7, Y6
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y6, Y5, Y5
+	VPADDQ      Y0, Y1, Y0
+	VPADDQ      Y1, Y1, Y6
 	VPADDQ      Y0, Y6, Y0
-	VPADDQ      Y6, Y6, Y5
-	VPADDQ      Y0, Y5, Y0
-	VPSLLQ      $0x04, Y6, Y5
-	VPADDQ      Y0, Y5, Y0
-	VPADDQ      constantabbfffffffffffc7<>+0(SB), Y2, Y2
-	VPADDQ      constant5827ffffffffffd9<>+0(SB), Y3, Y3
-	VPADDQ      constant48fffffffffffe2<>+0(SB), Y4, Y4
-	VPADDQ      constantb0f7ffffffffffeb<>+0(SB), Y1, Y1
-	VPADDQ      constant5d5ffffffffffff4<>+0(SB), Y0, Y0
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y0, Y1, Y0
+	VPADDQ      constantf43fffffffffffc7<>+0(SB), Y2, Y1
+	VPADDQ      constantbb27ffffffffffd9<>+0(SB), Y3, Y2
+	VPADDQ      constant820fffffffffffe2<>+0(SB), Y4, Y3
+	VPADDQ      constant48f7ffffffffffeb<>+0(SB), Y5, Y4
+	VPADDQ      constantfdffffffffffff4<>+0(SB), Y0, Y0
 	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
-	VPAND       Y5, Y2, Y6
+	VPAND       Y5, Y1, Y6
 	VPSRLQ      $0x33, Y0, Y7
 	VPMULUDQ    constant13<>+0(SB), Y7, Y7
 	VPADDQ      Y6, Y7, Y6
+	VPAND       Y2, Y5, Y7
+	VPSRLQ      $0x33, Y1, Y1
+	VPADDQ      Y7, Y1, Y1
 	VPAND       Y3, Y5, Y7
 	VPSRLQ      $0x33, Y2, Y2
 	VPADDQ      Y7, Y2, Y2
 	VPAND       Y4, Y5, Y7
 	VPSRLQ      $0x33, Y3, Y3
 	VPADDQ      Y7, Y3, Y3
-	VPAND       Y1, Y5, Y7
-	VPSRLQ      $0x33, Y4, Y4
-	VPADDQ      Y7, Y4, Y4
 	VPAND       Y0, Y5, Y0
-	VPSRLQ      $0x33, Y1, Y1
-	VPADDQ      Y0, Y1, Y0
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y0, Y4, Y0
 	VMOVDQU     Y6, (AX)
-	VMOVDQU     Y2, 128(AX)
-	VMOVDQU     Y3, 256(AX)
-	VMOVDQU     Y4, 384(AX)
+	VMOVDQU     Y1, 128(AX)
+	VMOVDQU     Y2, 256(AX)
+	VMOVDQU     Y3, 384(AX)
 	VMOVDQU     Y0, 512(AX)
 	ADDQ        $0x20, AX
 	ADDQ        $0x20, CX
 	ADDQ        $0x20, DX
 	SUBQ        $0x04, BX
-	JGT         loop8
+	JGT         loop10
 	VZEROUPPER
 	RET
 
-DATA constant4660000000000000<>+0(SB)/8, $0x4660000000000000
-DATA constant4660000000000000<>+8(SB)/8, $0x4660000000000000
-DATA constant4660000000000000<>+16(SB)/8, $0x4660000000000000
-DATA constant4660000000000000<>+24(SB)/8, $0x4660000000000000
-GLOBL constant4660000000000000<>(SB), RODATA|NOPTR, $32
+DATA constant4000000000000000<>+0(SB)/8, $0x4000000000000000
+DATA constant4000000000000000<>+8(SB)/8, $0x4000000000000000
+DATA constant4000000000000000<>+16(SB)/8, $0x4000000000000000
+DATA constant4000000000000000<>+24(SB)/8, $0x4000000000000000
+GLOBL constant4000000000000000<>(SB), RODATA|NOPTR, $32
 
-DATA constant4660000000000003<>+0(SB)/8, $0x4660000000000003
-DATA constant4660000000000003<>+8(SB)/8, $0x4660000000000003
-DATA constant4660000000000003<>+16(SB)/8, $0x4660000000000003
-DATA constant4660000000000003<>+24(SB)/8, $0x4660000000000003
-GLOBL constant4660000000000003<>(SB), RODATA|NOPTR, $32
+DATA constant4000000000000003<>+0(SB)/8, $0x4000000000000003
+DATA constant4000000000000003<>+8(SB)/8, $0x4000000000000003
+DATA constant4000000000000003<>+16(SB)/8, $0x4000000000000003
+DATA constant4000000000000003<>+24(SB)/8, $0x4000000000000003
+GLOBL constant4000000000000003<>(SB), RODATA|NOPTR, $32
 
-DATA constantabbfffffffffffc7<>+0(SB)/8, $0xabbfffffffffffc7
-DATA constantabbfffffffffffc7<>+8(SB)/8, $0xabbfffffffffffc7
-DATA constantabbfffffffffffc7<>+16(SB)/8, $0xabbfffffffffffc7
-DATA constantabbfffffffffffc7<>+24(SB)/8, $0xabbfffffffffffc7
-GLOBL constantabbfffffffffffc7<>(SB), RODATA|NOPTR, $32
+DATA constantf43fffffffffffc7<>+0(SB)/8, $0xf43fffffffffffc7
+DATA constantf43fffffffffffc7<>+8(SB)/8, $0xf43fffffffffffc7
+DATA constantf43fffffffffffc7<>+16(SB)/8, $0xf43fffffffffffc7
+DATA constantf43fffffffffffc7<>+24(SB)/8, $0xf43fffffffffffc7
+GLOBL constantf43fffffffffffc7<>(SB), RODATA|NOPTR, $32
 
-DATA constant5827ffffffffffd9<>+0(SB)/8, $0x5827ffffffffffd9
-DATA constant5827ffffffffffd9<>+8(SB)/8, $0x5827ffffffffffd9
-DATA constant5827ffffffffffd9<>+16(SB)/8, $0x5827ffffffffffd9
-DATA constant5827ffffffffffd9<>+24(SB)/8, $0x5827ffffffffffd9
-GLOBL constant5827ffffffffffd9<>(SB), RODATA|NOPTR, $32
+DATA constantbb27ffffffffffd9<>+0(SB)/8, $0xbb27ffffffffffd9
+DATA constantbb27ffffffffffd9<>+8(SB)/8, $0xbb27ffffffffffd9
+DATA constantbb27ffffffffffd9<>+16(SB)/8, $0xbb27ffffffffffd9
+DATA constantbb27ffffffffffd9<>+24(SB)/8, $0xbb27ffffffffffd9
+GLOBL constantbb27ffffffffffd9<>(SB), RODATA|NOPTR, $32
 
-DATA constant48fffffffffffe2<>+0(SB)/8, $0x048fffffffffffe2
-DATA constant48fffffffffffe2<>+8(SB)/8, $0x048fffffffffffe2
-DATA constant48fffffffffffe2<>+16(SB)/8, $0x048fffffffffffe2
-DATA constant48fffffffffffe2<>+24(SB)/8, $0x048fffffffffffe2
-GLOBL constant48fffffffffffe2<>(SB), RODATA|NOPTR, $32
+DATA constant820fffffffffffe2<>+0(SB)/8, $0x820fffffffffffe2
+DATA constant820fffffffffffe2<>+8(SB)/8, $0x820fffffffffffe2
+DATA constant820fffffffffffe2<>+16(SB)/8, $0x820fffffffffffe2
+DATA constant820fffffffffffe2<>+24(SB)/8, $0x820fffffffffffe2
+GLOBL constant820fffffffffffe2<>(SB), RODATA|NOPTR, $32
 
-DATA constantb0f7ffffffffffeb<>+0(SB)/8, $0xb0f7ffffffffffeb
-DATA constantb0f7ffffffffffeb<>+8(SB)/8, $0xb0f7ffffffffffeb
-DATA constantb0f7ffffffffffeb<>+16(SB)/8, $0xb0f7ffffffffffeb
-DATA constantb0f7ffffffffffeb<>+24(SB)/8, $0xb0f7ffffffffffeb
-GLOBL constantb0f7ffffffffffeb<>(SB), RODATA|NOPTR, $32
+DATA constant48f7ffffffffffeb<>+0(SB)/8, $0x48f7ffffffffffeb
+DATA constant48f7ffffffffffeb<>+8(SB)/8, $0x48f7ffffffffffeb
+DATA constant48f7ffffffffffeb<>+16(SB)/8, $0x48f7ffffffffffeb
+DATA constant48f7ffffffffffeb<>+24(SB)/8, $0x48f7ffffffffffeb
+GLOBL constant48f7ffffffffffeb<>(SB), RODATA|NOPTR, $32
 
-DATA constant5d5ffffffffffff4<>+0(SB)/8, $0x5d5ffffffffffff4
-DATA constant5d5ffffffffffff4<>+8(SB)/8, $0x5d5ffffffffffff4
-DATA constant5d5ffffffffffff4<>+16(SB)/8, $0x5d5ffffffffffff4
-DATA constant5d5ffffffffffff4<>+24(SB)/8, $0x5d5ffffffffffff4
-GLOBL constant5d5ffffffffffff4<>(SB), RODATA|NOPTR, $32
+DATA constantfdffffffffffff4<>+0(SB)/8, $0x0fdffffffffffff4
+DATA constantfdffffffffffff4<>+8(SB)/8, $0x0fdffffffffffff4
+DATA constantfdffffffffffff4<>+16(SB)/8, $0x0fdffffffffffff4
+DATA constantfdffffffffffff4<>+24(SB)/8, $0x0fdffffffffffff4
+GLOBL constantfdffffffffffff4<>(SB), RODATA|NOPTR, $32
 
 // func addPointsAVX2(sum *uint64, addend *uint64, twoD *uint64)
 // Requires: AVX, AVX2, FMA3
@@ -1111,17 +1426,17 @@ TEXT ·addPointsAVX2(SB), $2144-24
 	MOVQ twoD+16(FP), BX
 	MOVQ $0x00000008, SI
 
-loop9:
+loop11:
 	VMOVDQU     960(DX), Y0
-	VMOVDQU     constant4330000000000000<>+0(SB), Y1
+	VMOVDQU     constant4000000000000000<>+0(SB), Y1
 	VPADDQ      Y1, Y0, Y0
 	VSUBPD      Y1, Y0, Y0
 	VMOVDQU     (BX), Y2
 	VPADDQ      Y1, Y2, Y2
 	VSUBPD      Y1, Y2, Y2
-	VMOVAPD     constant4660000000000000<>+0(SB), Y3
+	VMOVAPD     Y1, Y3
 	VFMADD231PD Y0, Y2, Y3
-	VSUBPD      constant4660000000000003<>+0(SB), Y3, Y4
+	VSUBPD      constant4000000000000003<>+0(SB), Y3, Y4
 	VFMSUB231PD Y0, Y2, Y4
 	VMOVDQU     128(BX), Y5
 	VPADDQ      Y1, Y5, Y5
@@ -1129,1715 +1444,1684 @@ loop9:
 	VMOVDQU     1024(DX), Y6
 	VPADDQ      Y1, Y6, Y6
 	VSUBPD      Y1, Y6, Y6
-	VMOVDQU     constant4660000000000000<>+0(SB), Y7
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y0, Y5, Y8
-	VMOVDQU     constant4660000000000003<>+0(SB), Y9
-	VSUBPD      Y9, Y8, Y10
-	VFMSUB231PD Y0, Y5, Y10
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y0, Y5, Y7
+	VMOVDQU     constant4000000000000003<>+0(SB), Y8
+	VSUBPD      Y8, Y7, Y9
+	VFMSUB231PD Y0, Y5, Y9
+	VPADDQ      Y3, Y9, Y3
+	VMOVAPD     Y1, Y9
+	VFMADD231PD Y6, Y2, Y9
+	VSUBPD      Y8, Y9, Y10
+	VFMSUB231PD Y6, Y2, Y10
+	VPADDQ      Y7, Y9, Y7
 	VPADDQ      Y3, Y10, Y3
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y6, Y2, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y6, Y2, Y11
-	VPADDQ      Y8, Y10, Y8
-	VPADDQ      Y3, Y11, Y3
-	VMOVDQU     256(BX), Y10
+	VMOVDQU     256(BX), Y9
+	VPADDQ      Y1, Y9, Y9
+	VSUBPD      Y1, Y9, Y9
+	VMOVDQU     1088(DX), Y10
 	VPADDQ      Y1, Y10, Y10
 	VSUBPD      Y1, Y10, Y10
-	VMOVDQU     1088(DX), Y11
-	VPADDQ      Y1, Y11, Y11
-	VSUBPD      Y1, Y11, Y11
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y0, Y10, Y12
-	VSUBPD      Y9, Y12, Y13
-	VFMSUB231PD Y0, Y10, Y13
-	VPADDQ      Y8, Y13, Y8
-	VMOVAPD     Y7, Y13
-	VFMADD231PD Y6, Y5, Y13
-	VSUBPD      Y9, Y13, Y14
-	VFMSUB231PD Y6, Y5, Y14
-	VPADDQ      Y12, Y13, Y12
-	VPADDQ      Y8, Y14, Y8
-	VMOVAPD     Y7, Y13
-	VFMADD231PD Y11, Y2, Y13
-	VSUBPD      Y9, Y13, Y14
-	VFMSUB231PD Y11, Y2, Y14
-	VPADDQ      Y12, Y13, Y12
-	VPADDQ      Y8, Y14, Y8
-	VMOVDQU     384(BX), Y13
-	VPADDQ      Y1, Y13, Y13
-	VSUBPD      Y1, Y13, Y13
-	VMOVDQU     1152(DX), Y14
-	VPADDQ      Y1, Y14, Y14
-	VSUBPD      Y1, Y14, Y14
-	VMOVAPD     Y7, Y15
-	VFMADD231PD Y0, Y13, Y15
-	VMOVDQU     Y8, (CX)
-	VSUBPD      Y9, Y15, Y8
-	VFMSUB231PD Y0, Y13, Y8
-	VPADDQ      Y12, Y8, Y8
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y6, Y10, Y12
-	VMOVDQU     Y3, 32(CX)
-	VSUBPD      Y9, Y12, Y3
-	VFMSUB231PD Y6, Y10, Y3
-	VPADDQ      Y15, Y12, Y12
-	VPADDQ      Y8, Y3, Y3
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y11, Y5, Y8
-	VSUBPD      Y9, Y8, Y15
-	VFMSUB231PD Y11, Y5, Y15
-	VPADDQ      Y12, Y8, Y8
-	VPADDQ      Y3, Y15, Y3
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y14, Y2, Y12
-	VSUBPD      Y9, Y12, Y15
-	VFMSUB231PD Y14, Y2, Y15
-	VPADDQ      Y8, Y12, Y8
-	VPADDQ      Y3, Y15, Y3
-	VMOVDQU     512(BX), Y12
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y0, Y9, Y11
+	VSUBPD      Y8, Y11, Y12
+	VFMSUB231PD Y0, Y9, Y12
+	VPADDQ      Y7, Y12, Y7
+	VMOVAPD     Y1, Y12
+	VFMADD231PD Y6, Y5, Y12
+	VSUBPD      Y8, Y12, Y13
+	VFMSUB231PD Y6, Y5, Y13
+	VPADDQ      Y11, Y12, Y11
+	VPADDQ      Y7, Y13, Y7
+	VMOVAPD     Y1, Y12
+	VFMADD231PD Y10, Y2, Y12
+	VSUBPD      Y8, Y12, Y13
+	VFMSUB231PD Y10, Y2, Y13
+	VPADDQ      Y11, Y12, Y11
+	VPADDQ      Y7, Y13, Y7
+	VMOVDQU     384(BX), Y12
 	VPADDQ      Y1, Y12, Y12
 	VSUBPD      Y1, Y12, Y12
+	VMOVDQU     1152(DX), Y13
+	VPADDQ      Y1, Y13, Y13
+	VSUBPD      Y1, Y13, Y13
+	VMOVAPD     Y1, Y14
+	VFMADD231PD Y0, Y12, Y14
+	VSUBPD      Y8, Y14, Y15
+	VFMSUB231PD Y0, Y12, Y15
+	VPADDQ      Y11, Y15, Y11
+	VMOVAPD     Y1, Y15
+	VFMADD231PD Y6, Y9, Y15
+	VMOVDQU     Y7, (CX)
+	VSUBPD      Y8, Y15, Y7
+	VFMSUB231PD Y6, Y9, Y7
+	VPADDQ      Y14, Y15, Y14
+	VPADDQ      Y11, Y7, Y7
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y10, Y5, Y11
+	VSUBPD      Y8, Y11, Y15
+	VFMSUB231PD Y10, Y5, Y15
+	VPADDQ      Y14, Y11, Y11
+	VPADDQ      Y7, Y15, Y7
+	VMOVAPD     Y1, Y14
+	VFMADD231PD Y13, Y2, Y14
+	VSUBPD      Y8, Y14, Y15
+	VFMSUB231PD Y13, Y2, Y15
+	VPADDQ      Y11, Y14, Y11
+	VPADDQ      Y7, Y15, Y7
+	VMOVDQU     512(BX), Y14
+	VPADDQ      Y1, Y14, Y14
+	VSUBPD      Y1, Y14, Y14
 	VMOVDQU     1216(DX), Y15
 	VPADDQ      Y1, Y15, Y15
 	VSUBPD      Y1, Y15, Y15
-	VMOVAPD     Y7, Y1
-	VFMADD231PD Y0, Y12, Y1
+	VMOVDQU     Y7, 32(CX)
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y0, Y14, Y7
 	VMOVDQU     Y3, 64(CX)
-	VSUBPD      Y9, Y1, Y3
-	VFMSUB231PD Y0, Y12, Y3
-	VPADDQ      Y8, Y3, Y0
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y6, Y13, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y6, Y13, Y8
-	VPADDQ      Y1, Y3, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y11, Y10, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y11, Y10, Y8
-	VPADDQ      Y1, Y3, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y14, Y5, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y14, Y5, Y8
-	VPADDQ      Y1, Y3, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y15, Y2, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y15, Y2, Y8
-	VPADDQ      Y1, Y3, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y2
-	VFMADD231PD Y6, Y12, Y2
-	VSUBPD      Y9, Y2, Y3
-	VFMSUB231PD Y6, Y12, Y3
-	VPADDQ      Y1, Y3, Y1
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y11, Y13, Y3
-	VSUBPD      Y9, Y3, Y6
-	VFMSUB231PD Y11, Y13, Y6
-	VPADDQ      Y2, Y3, Y2
-	VPADDQ      Y1, Y6, Y1
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y14, Y10, Y3
-	VSUBPD      Y9, Y3, Y6
-	VFMSUB231PD Y14, Y10, Y6
-	VPADDQ      Y2, Y3, Y2
-	VPADDQ      Y1, Y6, Y1
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y15, Y5, Y3
-	VSUBPD      Y9, Y3, Y6
-	VFMSUB231PD Y15, Y5, Y6
-	VPADDQ      Y2, Y3, Y2
-	VPADDQ      Y1, Y6, Y1
-	VPADDQ      Y4, Y1, Y3
-	VPADDQ      Y1, Y1, Y4
-	VPADDQ      Y3, Y4, Y3
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y3, Y1, Y1
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y11, Y12, Y3
-	VSUBPD      Y9, Y3, Y4
-	VFMSUB231PD Y11, Y12, Y4
-	VPADDQ      Y2, Y4, Y2
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y14, Y13, Y4
-	VSUBPD      Y9, Y4, Y5
-	VFMSUB231PD Y14, Y13, Y5
-	VPADDQ      Y3, Y4, Y3
-	VPADDQ      Y2, Y5, Y2
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y15, Y10, Y4
-	VSUBPD      Y9, Y4, Y5
-	VFMSUB231PD Y15, Y10, Y5
-	VPADDQ      Y3, Y4, Y3
-	VPADDQ      Y2, Y5, Y2
-	VPADDQ      32(CX), Y2, Y4
+	VSUBPD      Y8, Y7, Y3
+	VFMSUB231PD Y0, Y14, Y3
+	VPADDQ      Y11, Y3, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y6, Y12, Y3
+	VSUBPD      Y8, Y3, Y11
+	VFMSUB231PD Y6, Y12, Y11
+	VPADDQ      Y7, Y3, Y3
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y10, Y9, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y10, Y9, Y11
+	VPADDQ      Y3, Y7, Y3
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y13, Y5, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y13, Y5, Y11
+	VPADDQ      Y3, Y7, Y3
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y15, Y2, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y15, Y2, Y11
+	VPADDQ      Y3, Y7, Y2
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y6, Y14, Y3
+	VSUBPD      Y8, Y3, Y7
+	VFMSUB231PD Y6, Y14, Y7
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y10, Y12, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y10, Y12, Y7
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y13, Y9, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y13, Y9, Y7
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y15, Y5, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y15, Y5, Y7
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y7, Y2
+	VPADDQ      Y4, Y2, Y4
 	VPADDQ      Y2, Y2, Y5
 	VPADDQ      Y4, Y5, Y4
 	VPSLLQ      $0x04, Y2, Y2
 	VPADDQ      Y4, Y2, Y2
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y14, Y12, Y4
-	VSUBPD      Y9, Y4, Y5
-	VFMSUB231PD Y14, Y12, Y5
+	VMOVAPD     Y1, Y4
+	VFMADD231PD Y10, Y14, Y4
+	VSUBPD      Y8, Y4, Y5
+	VFMSUB231PD Y10, Y14, Y5
 	VPADDQ      Y3, Y5, Y3
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y15, Y13, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y15, Y13, Y6
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y13, Y12, Y5
+	VSUBPD      Y8, Y5, Y6
+	VFMSUB231PD Y13, Y12, Y6
 	VPADDQ      Y4, Y5, Y4
 	VPADDQ      Y3, Y6, Y3
-	VPADDQ      (CX), Y3, Y5
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y15, Y9, Y5
+	VSUBPD      Y8, Y5, Y6
+	VFMSUB231PD Y15, Y9, Y6
+	VPADDQ      Y4, Y5, Y4
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      64(CX), Y3, Y5
 	VPADDQ      Y3, Y3, Y6
 	VPADDQ      Y5, Y6, Y5
 	VPSLLQ      $0x04, Y3, Y3
 	VPADDQ      Y5, Y3, Y3
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y15, Y12, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y15, Y12, Y6
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y13, Y14, Y5
+	VSUBPD      Y8, Y5, Y6
+	VFMSUB231PD Y13, Y14, Y6
 	VPADDQ      Y4, Y6, Y4
-	VPADDQ      64(CX), Y4, Y6
-	VPADDQ      Y4, Y4, Y8
-	VPADDQ      Y6, Y8, Y6
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y15, Y12, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y15, Y12, Y7
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y4, Y7, Y4
+	VPADDQ      (CX), Y4, Y6
+	VPADDQ      Y4, Y4, Y7
+	VPADDQ      Y6, Y7, Y6
 	VPSLLQ      $0x04, Y4, Y4
 	VPADDQ      Y6, Y4, Y4
-	VPADDQ      Y0, Y5, Y0
-	VPADDQ      Y5, Y5, Y6
-	VPADDQ      Y0, Y6, Y0
-	VPSLLQ      $0x04, Y5, Y5
-	VPADDQ      Y0, Y5, Y0
-	VPADDQ      constantabc3ffffffffffc7<>+0(SB), Y1, Y1
-	VPADDQ      constant582bffffffffffd9<>+0(SB), Y2, Y2
-	VPADDQ      constant493ffffffffffe2<>+0(SB), Y3, Y3
-	VPADDQ      constantb0fbffffffffffeb<>+0(SB), Y4, Y4
-	VPADDQ      constant5d63fffffffffff4<>+0(SB), Y0, Y0
-	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
-	VPAND       Y5, Y1, Y6
-	VPSRLQ      $0x33, Y0, Y8
-	VPMULUDQ    constant13<>+0(SB), Y8, Y8
-	VPADDQ      Y6, Y8, Y6
-	VPAND       Y2, Y5, Y8
-	VPSRLQ      $0x33, Y1, Y1
-	VPADDQ      Y8, Y1, Y1
-	VPAND       Y3, Y5, Y8
-	VPSRLQ      $0x33, Y2, Y2
-	VPADDQ      Y8, Y2, Y2
-	VPAND       Y4, Y5, Y8
-	VPSRLQ      $0x33, Y3, Y3
-	VPADDQ      Y8, Y3, Y3
-	VPAND       Y0, Y5, Y0
-	VPSRLQ      $0x33, Y4, Y4
-	VPADDQ      Y0, Y4, Y0
-	VMOVDQU     constant4330000000000000<>+0(SB), Y4
-	VPADDQ      Y4, Y6, Y6
-	VMOVDQU     constant4334000000000000<>+0(SB), Y8
-	VSUBPD      Y8, Y6, Y6
-	VPADDQ      Y4, Y1, Y1
-	VSUBPD      Y8, Y1, Y1
-	VPADDQ      Y4, Y2, Y2
-	VSUBPD      Y8, Y2, Y2
-	VPADDQ      Y4, Y3, Y3
-	VSUBPD      Y8, Y3, Y3
-	VPADDQ      Y4, Y0, Y0
-	VSUBPD      Y8, Y0, Y0
-	VMOVDQU     (DX), Y10
-	VPADDQ      Y4, Y10, Y10
-	VSUBPD      Y4, Y10, Y10
-	VMOVDQU     (AX), Y11
-	VPADDQ      Y4, Y11, Y11
-	VSUBPD      Y4, Y11, Y11
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y10, Y11, Y12
-	VSUBPD      Y9, Y12, Y13
-	VFMSUB231PD Y10, Y11, Y13
-	VMOVDQU     64(AX), Y14
-	VPADDQ      Y4, Y14, Y14
-	VSUBPD      Y4, Y14, Y14
-	VMOVDQU     64(DX), Y15
-	VPADDQ      Y4, Y15, Y15
-	VSUBPD      Y4, Y15, Y15
-	VMOVDQU     Y0, (CX)
-	VMOVAPD     Y7, Y0
-	VFMADD231PD Y10, Y14, Y0
-	VMOVDQU     Y3, 32(CX)
-	VSUBPD      Y9, Y0, Y3
-	VFMSUB231PD Y10, Y14, Y3
-	VPADDQ      Y12, Y3, Y3
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y15, Y11, Y12
-	VMOVDQU     Y2, 64(CX)
-	VSUBPD      Y9, Y12, Y2
-	VFMSUB231PD Y15, Y11, Y2
-	VPADDQ      Y0, Y12, Y0
-	VPADDQ      Y3, Y2, Y2
-	VMOVDQU     128(AX), Y3
-	VPADDQ      Y4, Y3, Y3
-	VSUBPD      Y4, Y3, Y3
-	VMOVDQU     128(DX), Y12
-	VPADDQ      Y4, Y12, Y12
-	VSUBPD      Y4, Y12, Y12
-	VMOVDQU     Y1, 96(CX)
-	VMOVAPD     Y7, Y1
-	VFMADD231PD Y10, Y3, Y1
-	VMOVDQU     Y6, 128(CX)
-	VSUBPD      Y9, Y1, Y6
-	VFMSUB231PD Y10, Y3, Y6
-	VPADDQ      Y0, Y6, Y0
-	VMOVAPD     Y7, Y6
+	VMOVAPD     Y1, Y6
 	VFMADD231PD Y15, Y14, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y15, Y14, Y8
-	VPADDQ      Y1, Y6, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y12, Y11, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y12, Y11, Y8
-	VPADDQ      Y1, Y6, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVDQU     192(AX), Y6
-	VPADDQ      Y4, Y6, Y6
-	VSUBPD      Y4, Y6, Y6
-	VMOVDQU     192(DX), Y8
-	VPADDQ      Y4, Y8, Y8
-	VSUBPD      Y4, Y8, Y8
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y10, Y6, Y5
-	VMOVDQU     Y0, 160(CX)
-	VSUBPD      Y9, Y5, Y0
-	VFMSUB231PD Y10, Y6, Y0
-	VPADDQ      Y1, Y0, Y0
-	VMOVAPD     Y7, Y1
-	VFMADD231PD Y15, Y3, Y1
-	VMOVDQU     Y2, 192(CX)
-	VSUBPD      Y9, Y1, Y2
-	VFMSUB231PD Y15, Y3, Y2
-	VPADDQ      Y5, Y1, Y1
-	VPADDQ      Y0, Y2, Y0
-	VMOVAPD     Y7, Y2
-	VFMADD231PD Y12, Y14, Y2
-	VSUBPD      Y9, Y2, Y5
-	VFMSUB231PD Y12, Y14, Y5
-	VPADDQ      Y1, Y2, Y1
-	VPADDQ      Y0, Y5, Y0
-	VMOVAPD     Y7, Y2
-	VFMADD231PD Y8, Y11, Y2
-	VSUBPD      Y9, Y2, Y5
-	VFMSUB231PD Y8, Y11, Y5
-	VPADDQ      Y1, Y2, Y1
-	VPADDQ      Y0, Y5, Y0
-	VMOVDQU     256(AX), Y2
-	VPADDQ      Y4, Y2, Y2
-	VSUBPD      Y4, Y2, Y2
-	VMOVDQU     256(DX), Y5
-	VPADDQ      Y4, Y5, Y5
-	VSUBPD      Y4, Y5, Y5
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y10, Y2, Y4
-	VMOVDQU     Y0, 224(CX)
-	VSUBPD      Y9, Y4, Y0
-	VFMSUB231PD Y10, Y2, Y0
-	VPADDQ      Y1, Y0, Y0
-	VMOVAPD     Y7, Y1
-	VFMADD231PD Y15, Y6, Y1
-	VSUBPD      Y9, Y1, Y10
-	VFMSUB231PD Y15, Y6, Y10
-	VPADDQ      Y4, Y1, Y1
-	VPADDQ      Y0, Y10, Y0
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y12, Y3, Y4
-	VSUBPD      Y9, Y4, Y10
-	VFMSUB231PD Y12, Y3, Y10
-	VPADDQ      Y1, Y4, Y1
-	VPADDQ      Y0, Y10, Y0
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y8, Y14, Y4
-	VSUBPD      Y9, Y4, Y10
-	VFMSUB231PD Y8, Y14, Y10
-	VPADDQ      Y1, Y4, Y1
-	VPADDQ      Y0, Y10, Y0
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y5, Y11, Y4
-	VSUBPD      Y9, Y4, Y10
-	VFMSUB231PD Y5, Y11, Y10
-	VPADDQ      Y1, Y4, Y1
-	VPADDQ      Y0, Y10, Y0
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y15, Y2, Y4
-	VSUBPD      Y9, Y4, Y10
-	VFMSUB231PD Y15, Y2, Y10
-	VPADDQ      Y1, Y10, Y1
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y12, Y6, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y12, Y6, Y11
-	VPADDQ      Y4, Y10, Y4
-	VPADDQ      Y1, Y11, Y1
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y8, Y3, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y8, Y3, Y11
-	VPADDQ      Y4, Y10, Y4
-	VPADDQ      Y1, Y11, Y1
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y5, Y14, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y5, Y14, Y11
-	VPADDQ      Y4, Y10, Y4
-	VPADDQ      Y1, Y11, Y1
-	VPADDQ      Y13, Y1, Y10
-	VPADDQ      Y1, Y1, Y11
-	VPADDQ      Y10, Y11, Y10
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y10, Y1, Y1
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y12, Y2, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y12, Y2, Y11
-	VPADDQ      Y4, Y11, Y4
-	VMOVAPD     Y7, Y11
-	VFMADD231PD Y8, Y6, Y11
-	VSUBPD      Y9, Y11, Y12
-	VFMSUB231PD Y8, Y6, Y12
-	VPADDQ      Y10, Y11, Y10
-	VPADDQ      Y4, Y12, Y4
-	VMOVAPD     Y7, Y11
-	VFMADD231PD Y5, Y3, Y11
-	VSUBPD      Y9, Y11, Y12
-	VFMSUB231PD Y5, Y3, Y12
-	VPADDQ      Y10, Y11, Y3
-	VPADDQ      Y4, Y12, Y4
-	VPADDQ      192(CX), Y4, Y10
-	VPADDQ      Y4, Y4, Y11
-	VPADDQ      Y10, Y11, Y10
-	VPSLLQ      $0x04, Y4, Y4
-	VPADDQ      Y10, Y4, Y4
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y8, Y2, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y8, Y2, Y11
-	VPADDQ      Y3, Y11, Y3
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y5, Y6, Y8
-	VSUBPD      Y9, Y8, Y11
-	VFMSUB231PD Y5, Y6, Y11
-	VPADDQ      Y10, Y8, Y6
-	VPADDQ      Y3, Y11, Y3
-	VPADDQ      160(CX), Y3, Y8
-	VPADDQ      Y3, Y3, Y10
-	VPADDQ      Y8, Y10, Y8
-	VPSLLQ      $0x04, Y3, Y3
-	VPADDQ      Y8, Y3, Y3
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y5, Y2, Y8
-	VSUBPD      Y9, Y8, Y10
-	VFMSUB231PD Y5, Y2, Y10
-	VPADDQ      Y6, Y10, Y2
-	VPADDQ      224(CX), Y2, Y5
-	VPADDQ      Y2, Y2, Y6
-	VPADDQ      Y5, Y6, Y5
-	VPSLLQ      $0x04, Y2, Y2
-	VPADDQ      Y5, Y2, Y2
-	VPADDQ      Y0, Y8, Y0
-	VPADDQ      Y8, Y8, Y5
-	VPADDQ      Y0, Y5, Y0
-	VPSLLQ      $0x04, Y8, Y5
-	VPADDQ      Y0, Y5, Y0
-	VMOVDQU     320(DX), Y5
-	VMOVDQU     constant4330000000000000<>+0(SB), Y6
-	VPADDQ      Y6, Y5, Y5
-	VSUBPD      Y6, Y5, Y5
-	VMOVDQU     320(AX), Y8
-	VPADDQ      Y6, Y8, Y8
-	VSUBPD      Y6, Y8, Y8
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y5, Y8, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y5, Y8, Y11
-	VMOVDQU     384(AX), Y12
-	VPADDQ      Y6, Y12, Y12
-	VSUBPD      Y6, Y12, Y12
-	VMOVDQU     384(DX), Y13
-	VPADDQ      Y6, Y13, Y13
-	VSUBPD      Y6, Y13, Y13
-	VMOVAPD     Y7, Y14
-	VFMADD231PD Y5, Y12, Y14
-	VSUBPD      Y9, Y14, Y15
-	VFMSUB231PD Y5, Y12, Y15
-	VPADDQ      Y10, Y15, Y10
-	VMOVAPD     Y7, Y15
-	VFMADD231PD Y13, Y8, Y15
-	VMOVDQU     Y0, 160(CX)
-	VSUBPD      Y9, Y15, Y0
-	VFMSUB231PD Y13, Y8, Y0
-	VPADDQ      Y14, Y15, Y14
-	VPADDQ      Y10, Y0, Y0
-	VMOVDQU     448(AX), Y10
-	VPADDQ      Y6, Y10, Y10
-	VSUBPD      Y6, Y10, Y10
-	VMOVDQU     448(DX), Y15
-	VPADDQ      Y6, Y15, Y15
-	VSUBPD      Y6, Y15, Y15
-	VMOVDQU     Y2, 192(CX)
-	VMOVAPD     Y7, Y2
-	VFMADD231PD Y5, Y10, Y2
-	VMOVDQU     Y3, 224(CX)
-	VSUBPD      Y9, Y2, Y3
-	VFMSUB231PD Y5, Y10, Y3
-	VPADDQ      Y14, Y3, Y3
-	VMOVAPD     Y7, Y14
-	VFMADD231PD Y13, Y12, Y14
-	VMOVDQU     Y4, 256(CX)
-	VSUBPD      Y9, Y14, Y4
-	VFMSUB231PD Y13, Y12, Y4
-	VPADDQ      Y2, Y14, Y2
-	VPADDQ      Y3, Y4, Y3
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y15, Y8, Y4
-	VSUBPD      Y9, Y4, Y14
-	VFMSUB231PD Y15, Y8, Y14
-	VPADDQ      Y2, Y4, Y2
-	VPADDQ      Y3, Y14, Y3
-	VMOVDQU     512(AX), Y4
-	VPADDQ      Y6, Y4, Y4
-	VSUBPD      Y6, Y4, Y4
-	VMOVDQU     512(DX), Y14
-	VPADDQ      Y6, Y14, Y14
-	VSUBPD      Y6, Y14, Y14
-	VMOVDQU     Y1, 288(CX)
-	VMOVAPD     Y7, Y1
-	VFMADD231PD Y5, Y4, Y1
-	VMOVDQU     Y3, 320(CX)
-	VSUBPD      Y9, Y1, Y3
-	VFMSUB231PD Y5, Y4, Y3
-	VPADDQ      Y2, Y3, Y2
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y13, Y10, Y3
-	VMOVDQU     Y0, 352(CX)
-	VSUBPD      Y9, Y3, Y0
-	VFMSUB231PD Y13, Y10, Y0
-	VPADDQ      Y1, Y3, Y1
-	VPADDQ      Y2, Y0, Y0
-	VMOVAPD     Y7, Y2
-	VFMADD231PD Y15, Y12, Y2
-	VSUBPD      Y9, Y2, Y3
-	VFMSUB231PD Y15, Y12, Y3
-	VPADDQ      Y1, Y2, Y1
-	VPADDQ      Y0, Y3, Y0
-	VMOVAPD     Y7, Y2
-	VFMADD231PD Y14, Y8, Y2
-	VSUBPD      Y9, Y2, Y3
-	VFMSUB231PD Y14, Y8, Y3
-	VPADDQ      Y1, Y2, Y1
-	VPADDQ      Y0, Y3, Y0
-	VMOVDQU     576(AX), Y2
-	VPADDQ      Y6, Y2, Y2
-	VSUBPD      Y6, Y2, Y2
-	VMOVDQU     576(DX), Y3
-	VPADDQ      Y6, Y3, Y3
-	VSUBPD      Y6, Y3, Y3
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y5, Y2, Y6
-	VMOVDQU     Y0, 384(CX)
-	VSUBPD      Y9, Y6, Y0
-	VFMSUB231PD Y5, Y2, Y0
-	VPADDQ      Y1, Y0, Y0
-	VMOVAPD     Y7, Y1
-	VFMADD231PD Y13, Y4, Y1
-	VSUBPD      Y9, Y1, Y5
-	VFMSUB231PD Y13, Y4, Y5
-	VPADDQ      Y6, Y1, Y1
-	VPADDQ      Y0, Y5, Y0
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y15, Y10, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y15, Y10, Y6
-	VPADDQ      Y1, Y5, Y1
-	VPADDQ      Y0, Y6, Y0
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y14, Y12, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y14, Y12, Y6
-	VPADDQ      Y1, Y5, Y1
-	VPADDQ      Y0, Y6, Y0
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y3, Y8, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y3, Y8, Y6
-	VPADDQ      Y1, Y5, Y1
-	VPADDQ      Y0, Y6, Y0
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y13, Y2, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y13, Y2, Y6
-	VPADDQ      Y1, Y6, Y1
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y15, Y4, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y15, Y4, Y8
-	VPADDQ      Y5, Y6, Y5
-	VPADDQ      Y1, Y8, Y1
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y14, Y10, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y14, Y10, Y8
-	VPADDQ      Y5, Y6, Y5
-	VPADDQ      Y1, Y8, Y1
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y3, Y12, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y3, Y12, Y8
-	VPADDQ      Y5, Y6, Y5
-	VPADDQ      Y1, Y8, Y1
-	VPADDQ      Y11, Y1, Y6
-	VPADDQ      Y1, Y1, Y8
-	VPADDQ      Y6, Y8, Y6
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y6, Y1, Y1
-	VMOVAPD     Y7, Y6
-	VFMADD231PD Y15, Y2, Y6
-	VSUBPD      Y9, Y6, Y8
-	VFMSUB231PD Y15, Y2, Y8
-	VPADDQ      Y5, Y8, Y5
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y14, Y4, Y8
-	VSUBPD      Y9, Y8, Y11
-	VFMSUB231PD Y14, Y4, Y11
-	VPADDQ      Y6, Y8, Y6
-	VPADDQ      Y5, Y11, Y5
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y3, Y10, Y8
-	VSUBPD      Y9, Y8, Y11
-	VFMSUB231PD Y3, Y10, Y11
-	VPADDQ      Y6, Y8, Y6
-	VPADDQ      Y5, Y11, Y5
-	VPADDQ      352(CX), Y5, Y8
-	VPADDQ      Y5, Y5, Y10
-	VPADDQ      Y8, Y10, Y8
-	VPSLLQ      $0x04, Y5, Y5
-	VPADDQ      Y8, Y5, Y5
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y14, Y2, Y8
-	VSUBPD      Y9, Y8, Y10
-	VFMSUB231PD Y14, Y2, Y10
-	VPADDQ      Y6, Y10, Y6
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y3, Y4, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y3, Y4, Y11
-	VPADDQ      Y8, Y10, Y4
-	VPADDQ      Y6, Y11, Y6
-	VPADDQ      320(CX), Y6, Y8
-	VPADDQ      Y6, Y6, Y10
-	VPADDQ      Y8, Y10, Y8
-	VPSLLQ      $0x04, Y6, Y6
-	VPADDQ      Y8, Y6, Y6
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y3, Y2, Y8
-	VSUBPD      Y9, Y8, Y10
-	VFMSUB231PD Y3, Y2, Y10
-	VPADDQ      Y4, Y10, Y2
-	VPADDQ      384(CX), Y2, Y3
-	VPADDQ      Y2, Y2, Y4
-	VPADDQ      Y3, Y4, Y3
-	VPSLLQ      $0x04, Y2, Y2
-	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y0, Y8, Y0
-	VPADDQ      Y8, Y8, Y3
-	VPADDQ      Y0, Y3, Y0
-	VPSLLQ      $0x04, Y8, Y3
-	VPADDQ      Y0, Y3, Y0
-	VPSUBQ      288(CX), Y1, Y3
-	VPSUBQ      256(CX), Y5, Y4
-	VPSUBQ      224(CX), Y6, Y8
-	VPSUBQ      192(CX), Y2, Y10
-	VPSUBQ      160(CX), Y0, Y11
-	VPADDQ      constant803ffffffffed00<>+0(SB), Y3, Y3
-	VMOVDQU     constant803ffffffffff00<>+0(SB), Y12
-	VPADDQ      Y12, Y4, Y4
-	VPADDQ      Y12, Y8, Y8
-	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y12, Y11, Y11
-	VMOVDQU     constant7ffffffffffff<>+0(SB), Y12
-	VPAND       Y12, Y3, Y13
-	VPSRLQ      $0x33, Y11, Y14
-	VPMULUDQ    constant13<>+0(SB), Y14, Y14
-	VPADDQ      Y13, Y14, Y13
-	VPAND       Y4, Y12, Y14
-	VPSRLQ      $0x33, Y3, Y3
-	VPADDQ      Y14, Y3, Y3
-	VPAND       Y8, Y12, Y14
-	VPSRLQ      $0x33, Y4, Y4
-	VPADDQ      Y14, Y4, Y4
-	VPAND       Y10, Y12, Y14
-	VPSRLQ      $0x33, Y8, Y8
-	VPADDQ      Y14, Y8, Y8
-	VPAND       Y11, Y12, Y11
-	VPSRLQ      $0x33, Y10, Y10
-	VPADDQ      Y11, Y10, Y10
-	VMOVDQU     constant4330000000000000<>+0(SB), Y11
-	VPADDQ      Y11, Y13, Y13
-	VMOVDQU     constant4334000000000000<>+0(SB), Y14
-	VSUBPD      Y14, Y13, Y13
-	VPADDQ      Y11, Y3, Y3
-	VSUBPD      Y14, Y3, Y3
-	VPADDQ      Y11, Y4, Y4
-	VSUBPD      Y14, Y4, Y4
-	VPADDQ      Y11, Y8, Y8
-	VSUBPD      Y14, Y8, Y8
-	VPADDQ      Y11, Y10, Y10
-	VSUBPD      Y14, Y10, Y10
-	VPADDQ      288(CX), Y1, Y1
-	VPADDQ      256(CX), Y5, Y5
-	VPADDQ      224(CX), Y6, Y6
-	VPADDQ      192(CX), Y2, Y2
-	VPADDQ      160(CX), Y0, Y0
-	VPADDQ      constant5783ffffffffff8e<>+0(SB), Y1, Y1
-	VPADDQ      constantb053ffffffffffb2<>+0(SB), Y5, Y5
-	VPADDQ      constant923ffffffffffc4<>+0(SB), Y6, Y6
-	VPADDQ      constant61f3ffffffffffd6<>+0(SB), Y2, Y2
-	VPADDQ      constantbac3ffffffffffe8<>+0(SB), Y0, Y0
-	VPAND       Y1, Y12, Y15
-	VMOVDQU     Y10, 160(CX)
-	VPSRLQ      $0x33, Y0, Y10
-	VPMULUDQ    constant13<>+0(SB), Y10, Y10
-	VPADDQ      Y15, Y10, Y10
-	VPAND       Y5, Y12, Y15
-	VPSRLQ      $0x33, Y1, Y1
-	VPADDQ      Y15, Y1, Y1
-	VPAND       Y6, Y12, Y15
-	VPSRLQ      $0x33, Y5, Y5
-	VPADDQ      Y15, Y5, Y5
-	VPAND       Y2, Y12, Y15
-	VPSRLQ      $0x33, Y6, Y6
-	VPADDQ      Y15, Y6, Y6
-	VPAND       Y0, Y12, Y0
-	VPSRLQ      $0x33, Y2, Y2
-	VPADDQ      Y0, Y2, Y0
-	VPADDQ      Y11, Y10, Y2
-	VSUBPD      Y14, Y2, Y2
-	VPADDQ      Y11, Y1, Y1
-	VSUBPD      Y14, Y1, Y1
-	VPADDQ      Y11, Y5, Y5
-	VSUBPD      Y14, Y5, Y5
-	VPADDQ      Y11, Y6, Y6
-	VSUBPD      Y14, Y6, Y6
-	VPADDQ      Y11, Y0, Y0
-	VSUBPD      Y14, Y0, Y0
-	VMOVDQU     960(AX), Y10
-	VPADDQ      Y11, Y10, Y10
-	VSUBPD      Y11, Y10, Y10
-	VMOVAPD     constant4668000000000000<>+0(SB), Y15
-	VMOVDQU     Y0, 192(CX)
-	VMOVDQU     128(CX), Y0
-	VFMADD231PD Y0, Y10, Y15
-	VMOVDQU     Y8, 224(CX)
-	VSUBPD      constant4668000000000003<>+0(SB), Y15, Y8
-	VFMSUB231PD Y0, Y10, Y8
-	VMOVDQU     Y6, 256(CX)
-	VMOVDQU     1024(AX), Y6
-	VPADDQ      Y11, Y6, Y6
-	VSUBPD      Y11, Y6, Y6
-	VMOVDQU     Y4, 288(CX)
-	VMOVDQU     constant4668000000000000<>+0(SB), Y4
-	VMOVDQU     Y5, 320(CX)
-	VMOVAPD     Y4, Y5
-	VFMADD231PD Y0, Y6, Y5
-	VMOVDQU     Y3, 352(CX)
-	VMOVDQU     constant4668000000000003<>+0(SB), Y3
-	VMOVDQU     Y1, 384(CX)
-	VSUBPD      Y3, Y5, Y1
-	VFMSUB231PD Y0, Y6, Y1
-	VPADDQ      Y15, Y1, Y1
-	VMOVAPD     Y4, Y15
-	VMOVDQU     Y2, 416(CX)
-	VMOVDQU     96(CX), Y2
-	VFMADD231PD Y2, Y10, Y15
-	VMOVDQU     Y13, 448(CX)
-	VSUBPD      Y3, Y15, Y13
-	VFMSUB231PD Y2, Y10, Y13
-	VPADDQ      Y5, Y15, Y5
-	VPADDQ      Y1, Y13, Y1
-	VMOVDQU     1088(AX), Y13
-	VPADDQ      Y11, Y13, Y13
-	VSUBPD      Y11, Y13, Y13
-	VMOVAPD     Y4, Y15
-	VFMADD231PD Y0, Y13, Y15
-	VSUBPD      Y3, Y15, Y14
-	VFMSUB231PD Y0, Y13, Y14
-	VPADDQ      Y5, Y14, Y5
-	VMOVAPD     Y4, Y14
-	VFMADD231PD Y2, Y6, Y14
-	VSUBPD      Y3, Y14, Y12
-	VFMSUB231PD Y2, Y6, Y12
-	VPADDQ      Y15, Y14, Y14
-	VPADDQ      Y5, Y12, Y5
-	VMOVAPD     Y4, Y12
-	VMOVDQU     64(CX), Y15
-	VFMADD231PD Y15, Y10, Y12
-	VSUBPD      Y3, Y12, Y9
-	VFMSUB231PD Y15, Y10, Y9
-	VPADDQ      Y14, Y12, Y12
-	VPADDQ      Y5, Y9, Y5
-	VMOVDQU     1152(AX), Y9
-	VPADDQ      Y11, Y9, Y9
-	VSUBPD      Y11, Y9, Y9
-	VMOVAPD     Y4, Y14
-	VFMADD231PD Y0, Y9, Y14
-	VSUBPD      Y3, Y14, Y7
-	VFMSUB231PD Y0, Y9, Y7
-	VPADDQ      Y12, Y7, Y7
-	VMOVAPD     Y4, Y12
-	VFMADD231PD Y2, Y13, Y12
-	VMOVDQU     Y5, 480(CX)
-	VSUBPD      Y3, Y12, Y5
-	VFMSUB231PD Y2, Y13, Y5
-	VPADDQ      Y14, Y12, Y12
-	VPADDQ      Y7, Y5, Y5
-	VMOVAPD     Y4, Y7
-	VFMADD231PD Y15, Y6, Y7
-	VSUBPD      Y3, Y7, Y14
-	VFMSUB231PD Y15, Y6, Y14
-	VPADDQ      Y12, Y7, Y7
-	VPADDQ      Y5, Y14, Y5
-	VMOVAPD     Y4, Y12
-	VMOVDQU     32(CX), Y14
-	VFMADD231PD Y14, Y10, Y12
-	VMOVDQU     Y1, 512(CX)
-	VSUBPD      Y3, Y12, Y1
-	VFMSUB231PD Y14, Y10, Y1
-	VPADDQ      Y7, Y12, Y7
-	VPADDQ      Y5, Y1, Y1
-	VMOVDQU     1216(AX), Y5
-	VPADDQ      Y11, Y5, Y5
-	VSUBPD      Y11, Y5, Y5
-	VMOVAPD     Y4, Y12
-	VFMADD231PD Y0, Y5, Y12
-	VSUBPD      Y3, Y12, Y11
-	VFMSUB231PD Y0, Y5, Y11
-	VPADDQ      Y7, Y11, Y0
-	VMOVAPD     Y4, Y7
-	VFMADD231PD Y2, Y9, Y7
-	VSUBPD      Y3, Y7, Y11
-	VFMSUB231PD Y2, Y9, Y11
-	VPADDQ      Y12, Y7, Y7
-	VPADDQ      Y0, Y11, Y0
-	VMOVAPD     Y4, Y11
-	VFMADD231PD Y15, Y13, Y11
-	VSUBPD      Y3, Y11, Y12
-	VFMSUB231PD Y15, Y13, Y12
-	VPADDQ      Y7, Y11, Y7
-	VPADDQ      Y0, Y12, Y0
-	VMOVAPD     Y4, Y11
-	VFMADD231PD Y14, Y6, Y11
-	VSUBPD      Y3, Y11, Y12
-	VFMSUB231PD Y14, Y6, Y12
-	VPADDQ      Y7, Y11, Y7
-	VPADDQ      Y0, Y12, Y0
-	VMOVAPD     Y4, Y11
-	VMOVDQU     (CX), Y12
-	VFMADD231PD Y12, Y10, Y11
-	VMOVDQU     Y1, 128(CX)
-	VSUBPD      Y3, Y11, Y1
-	VFMSUB231PD Y12, Y10, Y1
-	VPADDQ      Y7, Y11, Y7
-	VPADDQ      Y0, Y1, Y0
-	VMOVAPD     Y4, Y1
-	VFMADD231PD Y2, Y5, Y1
-	VSUBPD      Y3, Y1, Y10
-	VFMSUB231PD Y2, Y5, Y10
-	VPADDQ      Y7, Y10, Y2
-	VMOVAPD     Y4, Y7
-	VFMADD231PD Y15, Y9, Y7
-	VSUBPD      Y3, Y7, Y10
-	VFMSUB231PD Y15, Y9, Y10
-	VPADDQ      Y1, Y7, Y1
-	VPADDQ      Y2, Y10, Y2
-	VMOVAPD     Y4, Y7
-	VFMADD231PD Y14, Y13, Y7
-	VSUBPD      Y3, Y7, Y10
-	VFMSUB231PD Y14, Y13, Y10
-	VPADDQ      Y1, Y7, Y1
-	VPADDQ      Y2, Y10, Y2
-	VMOVAPD     Y4, Y7
-	VFMADD231PD Y12, Y6, Y7
-	VSUBPD      Y3, Y7, Y10
-	VFMSUB231PD Y12, Y6, Y10
-	VPADDQ      Y1, Y7, Y1
-	VPADDQ      Y2, Y10, Y2
-	VPADDQ      Y8, Y2, Y6
-	VPADDQ      Y2, Y2, Y7
-	VPADDQ      Y6, Y7, Y6
-	VPSLLQ      $0x04, Y2, Y2
-	VPADDQ      Y6, Y2, Y2
-	VMOVAPD     Y4, Y6
-	VFMADD231PD Y15, Y5, Y6
-	VSUBPD      Y3, Y6, Y7
-	VFMSUB231PD Y15, Y5, Y7
-	VPADDQ      Y1, Y7, Y1
-	VMOVAPD     Y4, Y7
-	VFMADD231PD Y14, Y9, Y7
-	VSUBPD      Y3, Y7, Y8
-	VFMSUB231PD Y14, Y9, Y8
-	VPADDQ      Y6, Y7, Y6
-	VPADDQ      Y1, Y8, Y1
-	VMOVAPD     Y4, Y7
-	VFMADD231PD Y12, Y13, Y7
-	VSUBPD      Y3, Y7, Y8
-	VFMSUB231PD Y12, Y13, Y8
-	VPADDQ      Y6, Y7, Y6
-	VPADDQ      Y1, Y8, Y1
-	VPADDQ      512(CX), Y1, Y7
-	VPADDQ      Y1, Y1, Y8
-	VPADDQ      Y7, Y8, Y7
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y7, Y1, Y1
-	VMOVAPD     Y4, Y7
-	VFMADD231PD Y14, Y5, Y7
-	VSUBPD      Y3, Y7, Y8
-	VFMSUB231PD Y14, Y5, Y8
-	VPADDQ      Y6, Y8, Y6
-	VMOVAPD     Y4, Y8
-	VFMADD231PD Y12, Y9, Y8
-	VSUBPD      Y3, Y8, Y10
-	VFMSUB231PD Y12, Y9, Y10
-	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y6, Y10, Y6
-	VPADDQ      480(CX), Y6, Y8
-	VPADDQ      Y6, Y6, Y9
-	VPADDQ      Y8, Y9, Y8
-	VPSLLQ      $0x04, Y6, Y6
-	VPADDQ      Y8, Y6, Y6
-	VMOVAPD     Y4, Y8
-	VFMADD231PD Y12, Y5, Y8
-	VSUBPD      Y3, Y8, Y9
-	VFMSUB231PD Y12, Y5, Y9
-	VPADDQ      Y7, Y9, Y5
-	VPADDQ      128(CX), Y5, Y7
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y15, Y14, Y7
+	VPADDQ      Y5, Y7, Y5
+	VPADDQ      32(CX), Y5, Y7
 	VPADDQ      Y5, Y5, Y9
 	VPADDQ      Y7, Y9, Y7
 	VPSLLQ      $0x04, Y5, Y5
 	VPADDQ      Y7, Y5, Y5
+	VPADDQ      Y0, Y6, Y0
+	VPADDQ      Y6, Y6, Y7
+	VPADDQ      Y0, Y7, Y0
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y0, Y6, Y0
+	VPADDQ      constant3443ffffffffffc7<>+0(SB), Y2, Y2
+	VPADDQ      constantfb2bffffffffffd9<>+0(SB), Y3, Y3
+	VPADDQ      constantc213ffffffffffe2<>+0(SB), Y4, Y4
+	VPADDQ      constant88fbffffffffffeb<>+0(SB), Y5, Y5
+	VPADDQ      constant4fe3fffffffffff4<>+0(SB), Y0, Y0
+	VMOVDQU     constant4007ffffffffffff<>+0(SB), Y6
+	VPAND       Y6, Y2, Y7
+	VPSRLQ      $0x33, Y0, Y9
+	VPMULUDQ    constant13<>+0(SB), Y9, Y9
+	VPADDQ      Y7, Y9, Y7
+	VSUBPD      constant4004000000009800<>+0(SB), Y7, Y7
+	VPAND       Y3, Y6, Y9
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y9, Y2, Y2
+	VMOVDQU     constant4004000000000800<>+0(SB), Y9
+	VSUBPD      Y9, Y2, Y2
+	VPAND       Y4, Y6, Y10
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y10, Y3, Y3
+	VSUBPD      Y9, Y3, Y3
+	VPAND       Y5, Y6, Y10
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y10, Y4, Y4
+	VSUBPD      Y9, Y4, Y4
+	VPAND       Y0, Y6, Y0
+	VPSRLQ      $0x33, Y5, Y5
+	VPADDQ      Y0, Y5, Y0
+	VSUBPD      Y9, Y0, Y0
+	VMOVDQU     (DX), Y5
+	VPADDQ      Y1, Y5, Y5
+	VSUBPD      Y1, Y5, Y5
+	VMOVDQU     (AX), Y10
+	VPADDQ      Y1, Y10, Y10
+	VSUBPD      Y1, Y10, Y10
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y5, Y10, Y11
+	VSUBPD      Y8, Y11, Y12
+	VFMSUB231PD Y5, Y10, Y12
+	VMOVDQU     64(AX), Y13
+	VPADDQ      Y1, Y13, Y13
+	VSUBPD      Y1, Y13, Y13
+	VMOVDQU     64(DX), Y14
+	VPADDQ      Y1, Y14, Y14
+	VSUBPD      Y1, Y14, Y14
+	VMOVAPD     Y1, Y15
+	VFMADD231PD Y5, Y13, Y15
+	VMOVDQU     Y0, (CX)
+	VSUBPD      Y8, Y15, Y0
+	VFMSUB231PD Y5, Y13, Y0
+	VPADDQ      Y11, Y0, Y0
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y14, Y10, Y11
+	VMOVDQU     Y4, 32(CX)
+	VSUBPD      Y8, Y11, Y4
+	VFMSUB231PD Y14, Y10, Y4
+	VPADDQ      Y15, Y11, Y11
+	VPADDQ      Y0, Y4, Y0
+	VMOVDQU     128(AX), Y4
+	VPADDQ      Y1, Y4, Y4
+	VSUBPD      Y1, Y4, Y4
+	VMOVDQU     128(DX), Y15
+	VPADDQ      Y1, Y15, Y15
+	VSUBPD      Y1, Y15, Y15
+	VMOVDQU     Y3, 64(CX)
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y5, Y4, Y3
+	VMOVDQU     Y2, 96(CX)
+	VSUBPD      Y8, Y3, Y2
+	VFMSUB231PD Y5, Y4, Y2
+	VPADDQ      Y11, Y2, Y2
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y14, Y13, Y11
+	VMOVDQU     Y7, 128(CX)
+	VSUBPD      Y8, Y11, Y7
+	VFMSUB231PD Y14, Y13, Y7
+	VPADDQ      Y3, Y11, Y3
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y15, Y10, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y15, Y10, Y11
+	VPADDQ      Y3, Y7, Y3
+	VPADDQ      Y2, Y11, Y2
+	VMOVDQU     192(AX), Y7
+	VPADDQ      Y1, Y7, Y7
+	VSUBPD      Y1, Y7, Y7
+	VMOVDQU     192(DX), Y11
+	VPADDQ      Y1, Y11, Y11
+	VSUBPD      Y1, Y11, Y11
+	VMOVAPD     Y1, Y9
+	VFMADD231PD Y5, Y7, Y9
+	VSUBPD      Y8, Y9, Y6
+	VFMSUB231PD Y5, Y7, Y6
+	VPADDQ      Y3, Y6, Y3
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y14, Y4, Y6
+	VMOVDQU     Y2, 160(CX)
+	VSUBPD      Y8, Y6, Y2
+	VFMSUB231PD Y14, Y4, Y2
+	VPADDQ      Y9, Y6, Y6
+	VPADDQ      Y3, Y2, Y2
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y15, Y13, Y3
+	VSUBPD      Y8, Y3, Y9
+	VFMSUB231PD Y15, Y13, Y9
+	VPADDQ      Y6, Y3, Y3
+	VPADDQ      Y2, Y9, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y11, Y10, Y6
+	VSUBPD      Y8, Y6, Y9
+	VFMSUB231PD Y11, Y10, Y9
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y9, Y2
+	VMOVDQU     256(AX), Y6
+	VPADDQ      Y1, Y6, Y6
+	VSUBPD      Y1, Y6, Y6
+	VMOVDQU     256(DX), Y9
+	VPADDQ      Y1, Y9, Y9
+	VSUBPD      Y1, Y9, Y9
+	VMOVDQU     Y2, 192(CX)
+	VMOVAPD     Y1, Y2
+	VFMADD231PD Y5, Y6, Y2
+	VMOVDQU     Y0, 224(CX)
+	VSUBPD      Y8, Y2, Y0
+	VFMSUB231PD Y5, Y6, Y0
+	VPADDQ      Y3, Y0, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y14, Y7, Y3
+	VSUBPD      Y8, Y3, Y5
+	VFMSUB231PD Y14, Y7, Y5
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y0, Y5, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y15, Y4, Y3
+	VSUBPD      Y8, Y3, Y5
+	VFMSUB231PD Y15, Y4, Y5
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y0, Y5, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y11, Y13, Y3
+	VSUBPD      Y8, Y3, Y5
+	VFMSUB231PD Y11, Y13, Y5
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y0, Y5, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y9, Y10, Y3
+	VSUBPD      Y8, Y3, Y5
+	VFMSUB231PD Y9, Y10, Y5
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y0, Y5, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y14, Y6, Y3
+	VSUBPD      Y8, Y3, Y5
+	VFMSUB231PD Y14, Y6, Y5
+	VPADDQ      Y2, Y5, Y2
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y15, Y7, Y5
+	VSUBPD      Y8, Y5, Y10
+	VFMSUB231PD Y15, Y7, Y10
+	VPADDQ      Y3, Y5, Y3
+	VPADDQ      Y2, Y10, Y2
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y11, Y4, Y5
+	VSUBPD      Y8, Y5, Y10
+	VFMSUB231PD Y11, Y4, Y10
+	VPADDQ      Y3, Y5, Y3
+	VPADDQ      Y2, Y10, Y2
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y9, Y13, Y5
+	VSUBPD      Y8, Y5, Y10
+	VFMSUB231PD Y9, Y13, Y10
+	VPADDQ      Y3, Y5, Y3
+	VPADDQ      Y2, Y10, Y2
+	VPADDQ      Y12, Y2, Y5
+	VPADDQ      Y2, Y2, Y10
+	VPADDQ      Y5, Y10, Y5
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y5, Y2, Y2
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y15, Y6, Y5
+	VSUBPD      Y8, Y5, Y10
+	VFMSUB231PD Y15, Y6, Y10
+	VPADDQ      Y3, Y10, Y3
+	VMOVAPD     Y1, Y10
+	VFMADD231PD Y11, Y7, Y10
+	VSUBPD      Y8, Y10, Y12
+	VFMSUB231PD Y11, Y7, Y12
+	VPADDQ      Y5, Y10, Y5
+	VPADDQ      Y3, Y12, Y3
+	VMOVAPD     Y1, Y10
+	VFMADD231PD Y9, Y4, Y10
+	VSUBPD      Y8, Y10, Y12
+	VFMSUB231PD Y9, Y4, Y12
+	VPADDQ      Y5, Y10, Y4
+	VPADDQ      Y3, Y12, Y3
+	VPADDQ      224(CX), Y3, Y5
+	VPADDQ      Y3, Y3, Y10
+	VPADDQ      Y5, Y10, Y5
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y5, Y3, Y3
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y11, Y6, Y5
+	VSUBPD      Y8, Y5, Y10
+	VFMSUB231PD Y11, Y6, Y10
+	VPADDQ      Y4, Y10, Y4
+	VMOVAPD     Y1, Y10
+	VFMADD231PD Y9, Y7, Y10
+	VSUBPD      Y8, Y10, Y11
+	VFMSUB231PD Y9, Y7, Y11
+	VPADDQ      Y5, Y10, Y5
+	VPADDQ      Y4, Y11, Y4
+	VPADDQ      160(CX), Y4, Y7
+	VPADDQ      Y4, Y4, Y10
+	VPADDQ      Y7, Y10, Y7
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y9, Y6, Y7
+	VSUBPD      Y8, Y7, Y10
+	VFMSUB231PD Y9, Y6, Y10
+	VPADDQ      Y5, Y10, Y5
+	VPADDQ      192(CX), Y5, Y6
+	VPADDQ      Y5, Y5, Y9
+	VPADDQ      Y6, Y9, Y6
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y6, Y5, Y5
+	VPADDQ      Y0, Y7, Y0
+	VPADDQ      Y7, Y7, Y6
+	VPADDQ      Y0, Y6, Y0
+	VPSLLQ      $0x04, Y7, Y6
+	VPADDQ      Y0, Y6, Y0
+	VMOVDQU     320(DX), Y6
+	VPADDQ      Y1, Y6, Y6
+	VSUBPD      Y1, Y6, Y6
+	VMOVDQU     320(AX), Y7
+	VPADDQ      Y1, Y7, Y7
+	VSUBPD      Y1, Y7, Y7
+	VMOVAPD     Y1, Y9
+	VFMADD231PD Y6, Y7, Y9
+	VSUBPD      Y8, Y9, Y10
+	VFMSUB231PD Y6, Y7, Y10
+	VMOVDQU     384(AX), Y11
+	VPADDQ      Y1, Y11, Y11
+	VSUBPD      Y1, Y11, Y11
+	VMOVDQU     384(DX), Y12
+	VPADDQ      Y1, Y12, Y12
+	VSUBPD      Y1, Y12, Y12
+	VMOVAPD     Y1, Y13
+	VFMADD231PD Y6, Y11, Y13
+	VSUBPD      Y8, Y13, Y14
+	VFMSUB231PD Y6, Y11, Y14
+	VPADDQ      Y9, Y14, Y9
+	VMOVAPD     Y1, Y14
+	VFMADD231PD Y12, Y7, Y14
+	VSUBPD      Y8, Y14, Y15
+	VFMSUB231PD Y12, Y7, Y15
+	VPADDQ      Y13, Y14, Y13
+	VPADDQ      Y9, Y15, Y9
+	VMOVDQU     448(AX), Y14
+	VPADDQ      Y1, Y14, Y14
+	VSUBPD      Y1, Y14, Y14
+	VMOVDQU     448(DX), Y15
+	VPADDQ      Y1, Y15, Y15
+	VSUBPD      Y1, Y15, Y15
+	VMOVDQU     Y0, 160(CX)
+	VMOVAPD     Y1, Y0
+	VFMADD231PD Y6, Y14, Y0
+	VMOVDQU     Y5, 192(CX)
+	VSUBPD      Y8, Y0, Y5
+	VFMSUB231PD Y6, Y14, Y5
+	VPADDQ      Y13, Y5, Y5
+	VMOVAPD     Y1, Y13
+	VFMADD231PD Y12, Y11, Y13
+	VMOVDQU     Y4, 224(CX)
+	VSUBPD      Y8, Y13, Y4
+	VFMSUB231PD Y12, Y11, Y4
+	VPADDQ      Y0, Y13, Y0
+	VPADDQ      Y5, Y4, Y4
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y15, Y7, Y5
+	VSUBPD      Y8, Y5, Y13
+	VFMSUB231PD Y15, Y7, Y13
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      Y4, Y13, Y4
+	VMOVDQU     512(AX), Y5
+	VPADDQ      Y1, Y5, Y5
+	VSUBPD      Y1, Y5, Y5
+	VMOVDQU     512(DX), Y13
+	VPADDQ      Y1, Y13, Y13
+	VSUBPD      Y1, Y13, Y13
+	VMOVDQU     Y3, 256(CX)
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y6, Y5, Y3
+	VMOVDQU     Y2, 288(CX)
+	VSUBPD      Y8, Y3, Y2
+	VFMSUB231PD Y6, Y5, Y2
+	VPADDQ      Y0, Y2, Y0
+	VMOVAPD     Y1, Y2
+	VFMADD231PD Y12, Y14, Y2
+	VMOVDQU     Y4, 320(CX)
+	VSUBPD      Y8, Y2, Y4
+	VFMSUB231PD Y12, Y14, Y4
+	VPADDQ      Y3, Y2, Y2
+	VPADDQ      Y0, Y4, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y15, Y11, Y3
+	VSUBPD      Y8, Y3, Y4
+	VFMSUB231PD Y15, Y11, Y4
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y0, Y4, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y13, Y7, Y3
+	VSUBPD      Y8, Y3, Y4
+	VFMSUB231PD Y13, Y7, Y4
+	VPADDQ      Y2, Y3, Y2
+	VPADDQ      Y0, Y4, Y0
+	VMOVDQU     576(AX), Y3
+	VPADDQ      Y1, Y3, Y3
+	VSUBPD      Y1, Y3, Y3
+	VMOVDQU     576(DX), Y4
+	VPADDQ      Y1, Y4, Y4
+	VSUBPD      Y1, Y4, Y4
+	VMOVDQU     Y0, 352(CX)
+	VMOVAPD     Y1, Y0
+	VFMADD231PD Y6, Y3, Y0
+	VMOVDQU     Y9, 384(CX)
+	VSUBPD      Y8, Y0, Y9
+	VFMSUB231PD Y6, Y3, Y9
+	VPADDQ      Y2, Y9, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y12, Y5, Y6
+	VSUBPD      Y8, Y6, Y9
+	VFMSUB231PD Y12, Y5, Y9
+	VPADDQ      Y0, Y6, Y0
+	VPADDQ      Y2, Y9, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y15, Y14, Y6
+	VSUBPD      Y8, Y6, Y9
+	VFMSUB231PD Y15, Y14, Y9
+	VPADDQ      Y0, Y6, Y0
+	VPADDQ      Y2, Y9, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y13, Y11, Y6
+	VSUBPD      Y8, Y6, Y9
+	VFMSUB231PD Y13, Y11, Y9
+	VPADDQ      Y0, Y6, Y0
+	VPADDQ      Y2, Y9, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y4, Y7, Y6
+	VSUBPD      Y8, Y6, Y9
+	VFMSUB231PD Y4, Y7, Y9
+	VPADDQ      Y0, Y6, Y0
+	VPADDQ      Y2, Y9, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y12, Y3, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y12, Y3, Y7
+	VPADDQ      Y0, Y7, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y15, Y5, Y7
+	VSUBPD      Y8, Y7, Y9
+	VFMSUB231PD Y15, Y5, Y9
+	VPADDQ      Y6, Y7, Y6
+	VPADDQ      Y0, Y9, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y13, Y14, Y7
+	VSUBPD      Y8, Y7, Y9
+	VFMSUB231PD Y13, Y14, Y9
+	VPADDQ      Y6, Y7, Y6
+	VPADDQ      Y0, Y9, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y4, Y11, Y7
+	VSUBPD      Y8, Y7, Y9
+	VFMSUB231PD Y4, Y11, Y9
+	VPADDQ      Y6, Y7, Y6
+	VPADDQ      Y0, Y9, Y0
+	VPADDQ      Y10, Y0, Y7
+	VPADDQ      Y0, Y0, Y9
+	VPADDQ      Y7, Y9, Y7
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y7, Y0, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y15, Y3, Y7
+	VSUBPD      Y8, Y7, Y9
+	VFMSUB231PD Y15, Y3, Y9
+	VPADDQ      Y6, Y9, Y6
+	VMOVAPD     Y1, Y9
+	VFMADD231PD Y13, Y5, Y9
+	VSUBPD      Y8, Y9, Y10
+	VFMSUB231PD Y13, Y5, Y10
+	VPADDQ      Y7, Y9, Y7
+	VPADDQ      Y6, Y10, Y6
+	VMOVAPD     Y1, Y9
+	VFMADD231PD Y4, Y14, Y9
+	VSUBPD      Y8, Y9, Y10
+	VFMSUB231PD Y4, Y14, Y10
+	VPADDQ      Y7, Y9, Y7
+	VPADDQ      Y6, Y10, Y6
+	VPADDQ      384(CX), Y6, Y9
+	VPADDQ      Y6, Y6, Y10
+	VPADDQ      Y9, Y10, Y9
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y9, Y6, Y6
+	VMOVAPD     Y1, Y9
+	VFMADD231PD Y13, Y3, Y9
+	VSUBPD      Y8, Y9, Y10
+	VFMSUB231PD Y13, Y3, Y10
+	VPADDQ      Y7, Y10, Y7
+	VMOVAPD     Y1, Y10
+	VFMADD231PD Y4, Y5, Y10
+	VSUBPD      Y8, Y10, Y11
+	VFMSUB231PD Y4, Y5, Y11
+	VPADDQ      Y9, Y10, Y5
+	VPADDQ      Y7, Y11, Y7
+	VPADDQ      320(CX), Y7, Y9
+	VPADDQ      Y7, Y7, Y10
+	VPADDQ      Y9, Y10, Y9
+	VPSLLQ      $0x04, Y7, Y7
+	VPADDQ      Y9, Y7, Y7
+	VMOVAPD     Y1, Y9
+	VFMADD231PD Y4, Y3, Y9
+	VSUBPD      Y8, Y9, Y10
+	VFMSUB231PD Y4, Y3, Y10
+	VPADDQ      Y5, Y10, Y3
+	VPADDQ      352(CX), Y3, Y4
+	VPADDQ      Y3, Y3, Y5
+	VPADDQ      Y4, Y5, Y4
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y4, Y3, Y3
+	VPADDQ      Y2, Y9, Y2
+	VPADDQ      Y9, Y9, Y4
+	VPADDQ      Y2, Y4, Y2
+	VPSLLQ      $0x04, Y9, Y4
+	VPADDQ      Y2, Y4, Y2
+	VPSUBQ      288(CX), Y0, Y4
+	VPSUBQ      256(CX), Y6, Y5
+	VPSUBQ      224(CX), Y7, Y9
+	VPSUBQ      192(CX), Y3, Y10
+	VPSUBQ      160(CX), Y2, Y11
+	VPADDQ      constant4803ffffffffed00<>+0(SB), Y4, Y4
+	VMOVDQU     constant4803ffffffffff00<>+0(SB), Y12
+	VPADDQ      Y12, Y5, Y5
+	VPADDQ      Y12, Y9, Y9
+	VPADDQ      Y12, Y10, Y10
+	VPADDQ      Y12, Y11, Y11
+	VMOVDQU     constant4007ffffffffffff<>+0(SB), Y12
+	VPAND       Y12, Y4, Y13
+	VPSRLQ      $0x33, Y11, Y14
+	VPMULUDQ    constant13<>+0(SB), Y14, Y14
+	VPADDQ      Y13, Y14, Y13
+	VSUBPD      constant4004000000009800<>+0(SB), Y13, Y13
+	VPAND       Y5, Y12, Y14
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y14, Y4, Y4
+	VMOVDQU     constant4004000000000800<>+0(SB), Y14
+	VSUBPD      Y14, Y4, Y4
+	VPAND       Y9, Y12, Y15
+	VPSRLQ      $0x33, Y5, Y5
+	VPADDQ      Y15, Y5, Y5
+	VSUBPD      Y14, Y5, Y5
+	VPAND       Y10, Y12, Y15
+	VPSRLQ      $0x33, Y9, Y9
+	VPADDQ      Y15, Y9, Y9
+	VSUBPD      Y14, Y9, Y9
+	VPAND       Y11, Y12, Y11
+	VPSRLQ      $0x33, Y10, Y10
+	VPADDQ      Y11, Y10, Y10
+	VSUBPD      Y14, Y10, Y10
+	VPADDQ      288(CX), Y0, Y0
+	VPADDQ      256(CX), Y6, Y6
+	VPADDQ      224(CX), Y7, Y7
+	VPADDQ      192(CX), Y3, Y3
+	VPADDQ      160(CX), Y2, Y2
+	VPADDQ      constant2883ffffffffff8e<>+0(SB), Y0, Y0
+	VPADDQ      constantb653ffffffffffb2<>+0(SB), Y6, Y6
+	VPADDQ      constant4423ffffffffffc4<>+0(SB), Y7, Y7
+	VPADDQ      constantd1f3ffffffffffd6<>+0(SB), Y3, Y3
+	VPADDQ      constant5fc3ffffffffffe8<>+0(SB), Y2, Y2
+	VPAND       Y0, Y12, Y11
+	VPSRLQ      $0x33, Y2, Y15
+	VPMULUDQ    constant13<>+0(SB), Y15, Y15
+	VPADDQ      Y11, Y15, Y11
+	VSUBPD      constant4004000000009800<>+0(SB), Y11, Y11
+	VPAND       Y6, Y12, Y15
+	VPSRLQ      $0x33, Y0, Y0
+	VPADDQ      Y15, Y0, Y0
+	VSUBPD      Y14, Y0, Y0
+	VPAND       Y7, Y12, Y15
+	VPSRLQ      $0x33, Y6, Y6
+	VPADDQ      Y15, Y6, Y6
+	VSUBPD      Y14, Y6, Y6
+	VPAND       Y3, Y12, Y15
+	VPSRLQ      $0x33, Y7, Y7
+	VPADDQ      Y15, Y7, Y7
+	VSUBPD      Y14, Y7, Y7
+	VPAND       Y2, Y12, Y2
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y2, Y3, Y2
+	VSUBPD      Y14, Y2, Y2
+	VMOVDQU     960(AX), Y3
+	VPADDQ      Y1, Y3, Y3
+	VSUBPD      Y1, Y3, Y3
+	VMOVAPD     constant4008000000000000<>+0(SB), Y15
+	VMOVDQU     Y10, 160(CX)
+	VMOVDQU     128(CX), Y10
+	VFMADD231PD Y10, Y3, Y15
+	VMOVDQU     Y2, 192(CX)
+	VSUBPD      constant4008000000000003<>+0(SB), Y15, Y2
+	VFMSUB231PD Y10, Y3, Y2
+	VMOVDQU     Y9, 224(CX)
+	VMOVDQU     1024(AX), Y9
+	VPADDQ      Y1, Y9, Y9
+	VSUBPD      Y1, Y9, Y9
+	VMOVDQU     Y7, 256(CX)
+	VMOVDQU     constant4008000000000000<>+0(SB), Y7
+	VMOVDQU     Y5, 288(CX)
+	VMOVAPD     Y7, Y5
+	VFMADD231PD Y10, Y9, Y5
+	VMOVDQU     Y6, 320(CX)
+	VMOVDQU     constant4008000000000003<>+0(SB), Y6
+	VMOVDQU     Y4, 352(CX)
+	VSUBPD      Y6, Y5, Y4
+	VFMSUB231PD Y10, Y9, Y4
+	VPADDQ      Y15, Y4, Y4
+	VMOVAPD     Y7, Y15
+	VMOVDQU     Y0, 384(CX)
+	VMOVDQU     96(CX), Y0
+	VFMADD231PD Y0, Y3, Y15
+	VMOVDQU     Y11, 416(CX)
+	VSUBPD      Y6, Y15, Y11
+	VFMSUB231PD Y0, Y3, Y11
+	VPADDQ      Y5, Y15, Y5
+	VPADDQ      Y4, Y11, Y4
+	VMOVDQU     1088(AX), Y11
+	VPADDQ      Y1, Y11, Y11
+	VSUBPD      Y1, Y11, Y11
+	VMOVAPD     Y7, Y15
+	VFMADD231PD Y10, Y11, Y15
+	VMOVDQU     Y13, 448(CX)
+	VSUBPD      Y6, Y15, Y13
+	VFMSUB231PD Y10, Y11, Y13
+	VPADDQ      Y5, Y13, Y5
+	VMOVAPD     Y7, Y13
+	VFMADD231PD Y0, Y9, Y13
+	VSUBPD      Y6, Y13, Y14
+	VFMSUB231PD Y0, Y9, Y14
+	VPADDQ      Y15, Y13, Y13
+	VPADDQ      Y5, Y14, Y5
+	VMOVAPD     Y7, Y14
+	VMOVDQU     64(CX), Y15
+	VFMADD231PD Y15, Y3, Y14
+	VSUBPD      Y6, Y14, Y12
+	VFMSUB231PD Y15, Y3, Y12
+	VPADDQ      Y13, Y14, Y13
+	VPADDQ      Y5, Y12, Y5
+	VMOVDQU     1152(AX), Y12
+	VPADDQ      Y1, Y12, Y12
+	VSUBPD      Y1, Y12, Y12
+	VMOVAPD     Y7, Y14
+	VFMADD231PD Y10, Y12, Y14
+	VSUBPD      Y6, Y14, Y8
+	VFMSUB231PD Y10, Y12, Y8
+	VPADDQ      Y13, Y8, Y8
+	VMOVAPD     Y7, Y13
+	VFMADD231PD Y0, Y11, Y13
+	VMOVDQU     Y5, 480(CX)
+	VSUBPD      Y6, Y13, Y5
+	VFMSUB231PD Y0, Y11, Y5
+	VPADDQ      Y14, Y13, Y13
+	VPADDQ      Y8, Y5, Y5
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y15, Y9, Y8
+	VSUBPD      Y6, Y8, Y14
+	VFMSUB231PD Y15, Y9, Y14
+	VPADDQ      Y13, Y8, Y8
+	VPADDQ      Y5, Y14, Y5
+	VMOVAPD     Y7, Y13
+	VMOVDQU     32(CX), Y14
+	VFMADD231PD Y14, Y3, Y13
+	VMOVDQU     Y4, 512(CX)
+	VSUBPD      Y6, Y13, Y4
+	VFMSUB231PD Y14, Y3, Y4
+	VPADDQ      Y8, Y13, Y8
+	VPADDQ      Y5, Y4, Y4
+	VMOVDQU     1216(AX), Y5
+	VPADDQ      Y1, Y5, Y5
+	VSUBPD      Y1, Y5, Y5
+	VMOVAPD     Y7, Y13
+	VFMADD231PD Y10, Y5, Y13
+	VSUBPD      Y6, Y13, Y1
+	VFMSUB231PD Y10, Y5, Y1
+	VPADDQ      Y8, Y1, Y1
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y0, Y12, Y8
+	VSUBPD      Y6, Y8, Y10
+	VFMSUB231PD Y0, Y12, Y10
+	VPADDQ      Y13, Y8, Y8
+	VPADDQ      Y1, Y10, Y1
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y15, Y11, Y10
+	VSUBPD      Y6, Y10, Y13
+	VFMSUB231PD Y15, Y11, Y13
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y1, Y13, Y1
+	VMOVAPD     Y7, Y10
+	VFMADD231PD Y14, Y9, Y10
+	VSUBPD      Y6, Y10, Y13
+	VFMSUB231PD Y14, Y9, Y13
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y1, Y13, Y1
+	VMOVAPD     Y7, Y10
+	VMOVDQU     (CX), Y13
+	VFMADD231PD Y13, Y3, Y10
+	VMOVDQU     Y4, 128(CX)
+	VSUBPD      Y6, Y10, Y4
+	VFMSUB231PD Y13, Y3, Y4
+	VPADDQ      Y8, Y10, Y3
+	VPADDQ      Y1, Y4, Y1
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y0, Y5, Y4
+	VSUBPD      Y6, Y4, Y8
+	VFMSUB231PD Y0, Y5, Y8
+	VPADDQ      Y3, Y8, Y0
+	VMOVAPD     Y7, Y3
+	VFMADD231PD Y15, Y12, Y3
+	VSUBPD      Y6, Y3, Y8
+	VFMSUB231PD Y15, Y12, Y8
+	VPADDQ      Y4, Y3, Y3
 	VPADDQ      Y0, Y8, Y0
-	VPADDQ      Y8, Y8, Y7
-	VPADDQ      Y0, Y7, Y0
-	VPSLLQ      $0x04, Y8, Y7
-	VPADDQ      Y0, Y7, Y0
-	VMOVDQU     640(AX), Y7
-	VMOVDQU     constant4330000000000000<>+0(SB), Y8
-	VPADDQ      Y8, Y7, Y7
-	VSUBPD      Y8, Y7, Y7
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y14, Y11, Y4
+	VSUBPD      Y6, Y4, Y8
+	VFMSUB231PD Y14, Y11, Y8
+	VPADDQ      Y3, Y4, Y3
+	VPADDQ      Y0, Y8, Y0
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y13, Y9, Y4
+	VSUBPD      Y6, Y4, Y8
+	VFMSUB231PD Y13, Y9, Y8
+	VPADDQ      Y3, Y4, Y3
+	VPADDQ      Y0, Y8, Y0
+	VPADDQ      Y2, Y0, Y2
+	VPADDQ      Y0, Y0, Y4
+	VPADDQ      Y2, Y4, Y2
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y2, Y0, Y0
+	VMOVAPD     Y7, Y2
+	VFMADD231PD Y15, Y5, Y2
+	VSUBPD      Y6, Y2, Y4
+	VFMSUB231PD Y15, Y5, Y4
+	VPADDQ      Y3, Y4, Y3
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y14, Y12, Y4
+	VSUBPD      Y6, Y4, Y8
+	VFMSUB231PD Y14, Y12, Y8
+	VPADDQ      Y2, Y4, Y2
+	VPADDQ      Y3, Y8, Y3
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y13, Y11, Y4
+	VSUBPD      Y6, Y4, Y8
+	VFMSUB231PD Y13, Y11, Y8
+	VPADDQ      Y2, Y4, Y2
+	VPADDQ      Y3, Y8, Y3
+	VPADDQ      512(CX), Y3, Y4
+	VPADDQ      Y3, Y3, Y8
+	VPADDQ      Y4, Y8, Y4
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y4, Y3, Y3
+	VMOVAPD     Y7, Y4
+	VFMADD231PD Y14, Y5, Y4
+	VSUBPD      Y6, Y4, Y8
+	VFMSUB231PD Y14, Y5, Y8
+	VPADDQ      Y2, Y8, Y2
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y13, Y12, Y8
+	VSUBPD      Y6, Y8, Y9
+	VFMSUB231PD Y13, Y12, Y9
+	VPADDQ      Y4, Y8, Y4
+	VPADDQ      Y2, Y9, Y2
+	VPADDQ      480(CX), Y2, Y8
+	VPADDQ      Y2, Y2, Y9
+	VPADDQ      Y8, Y9, Y8
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y8, Y2, Y2
+	VMOVAPD     Y7, Y8
+	VFMADD231PD Y13, Y5, Y8
+	VSUBPD      Y6, Y8, Y9
+	VFMSUB231PD Y13, Y5, Y9
+	VPADDQ      Y4, Y9, Y4
+	VPADDQ      128(CX), Y4, Y5
+	VPADDQ      Y4, Y4, Y9
+	VPADDQ      Y5, Y9, Y5
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y5, Y4, Y4
+	VPADDQ      Y1, Y8, Y1
+	VPADDQ      Y8, Y8, Y5
+	VPADDQ      Y1, Y5, Y1
+	VPSLLQ      $0x04, Y8, Y5
+	VPADDQ      Y1, Y5, Y1
+	VMOVDQU     640(AX), Y5
+	VMOVDQU     constant4000000000000000<>+0(SB), Y8
+	VPADDQ      Y8, Y5, Y5
+	VSUBPD      Y8, Y5, Y5
 	VMOVDQU     640(DX), Y9
 	VPADDQ      Y8, Y9, Y9
 	VSUBPD      Y8, Y9, Y9
-	VMOVAPD     constant4660000000000000<>+0(SB), Y10
-	VFMADD231PD Y7, Y9, Y10
-	VSUBPD      constant4660000000000003<>+0(SB), Y10, Y11
-	VFMSUB231PD Y7, Y9, Y11
+	VMOVAPD     Y8, Y10
+	VFMADD231PD Y5, Y9, Y10
+	VSUBPD      constant4000000000000003<>+0(SB), Y10, Y11
+	VFMSUB231PD Y5, Y9, Y11
 	VMOVDQU     704(DX), Y12
 	VPADDQ      Y8, Y12, Y12
 	VSUBPD      Y8, Y12, Y12
 	VMOVDQU     704(AX), Y13
 	VPADDQ      Y8, Y13, Y13
 	VSUBPD      Y8, Y13, Y13
-	VMOVDQU     constant4660000000000000<>+0(SB), Y14
-	VMOVAPD     Y14, Y15
-	VFMADD231PD Y7, Y12, Y15
-	VMOVDQU     constant4660000000000003<>+0(SB), Y3
-	VSUBPD      Y3, Y15, Y4
-	VFMSUB231PD Y7, Y12, Y4
-	VPADDQ      Y10, Y4, Y4
-	VMOVAPD     Y14, Y10
+	VMOVAPD     Y8, Y14
+	VFMADD231PD Y5, Y12, Y14
+	VMOVDQU     constant4000000000000003<>+0(SB), Y15
+	VSUBPD      Y15, Y14, Y6
+	VFMSUB231PD Y5, Y12, Y6
+	VPADDQ      Y10, Y6, Y6
+	VMOVAPD     Y8, Y10
 	VFMADD231PD Y13, Y9, Y10
-	VMOVDQU     Y0, (CX)
-	VSUBPD      Y3, Y10, Y0
-	VFMSUB231PD Y13, Y9, Y0
-	VPADDQ      Y15, Y10, Y10
-	VPADDQ      Y4, Y0, Y0
-	VMOVDQU     768(DX), Y4
+	VSUBPD      Y15, Y10, Y7
+	VFMSUB231PD Y13, Y9, Y7
+	VPADDQ      Y14, Y10, Y10
+	VPADDQ      Y6, Y7, Y6
+	VMOVDQU     768(DX), Y7
+	VPADDQ      Y8, Y7, Y7
+	VSUBPD      Y8, Y7, Y7
+	VMOVDQU     768(AX), Y14
+	VPADDQ      Y8, Y14, Y14
+	VSUBPD      Y8, Y14, Y14
+	VMOVDQU     Y1, (CX)
+	VMOVAPD     Y8, Y1
+	VFMADD231PD Y5, Y7, Y1
+	VMOVDQU     Y4, 32(CX)
+	VSUBPD      Y15, Y1, Y4
+	VFMSUB231PD Y5, Y7, Y4
+	VPADDQ      Y10, Y4, Y4
+	VMOVAPD     Y8, Y10
+	VFMADD231PD Y13, Y12, Y10
+	VMOVDQU     Y2, 64(CX)
+	VSUBPD      Y15, Y10, Y2
+	VFMSUB231PD Y13, Y12, Y2
+	VPADDQ      Y1, Y10, Y1
+	VPADDQ      Y4, Y2, Y2
+	VMOVAPD     Y8, Y4
+	VFMADD231PD Y14, Y9, Y4
+	VSUBPD      Y15, Y4, Y10
+	VFMSUB231PD Y14, Y9, Y10
+	VPADDQ      Y1, Y4, Y1
+	VPADDQ      Y2, Y10, Y2
+	VMOVDQU     832(DX), Y4
 	VPADDQ      Y8, Y4, Y4
 	VSUBPD      Y8, Y4, Y4
-	VMOVDQU     768(AX), Y15
-	VPADDQ      Y8, Y15, Y15
-	VSUBPD      Y8, Y15, Y15
-	VMOVDQU     Y5, 32(CX)
-	VMOVAPD     Y14, Y5
-	VFMADD231PD Y7, Y4, Y5
-	VMOVDQU     Y6, 64(CX)
-	VSUBPD      Y3, Y5, Y6
-	VFMSUB231PD Y7, Y4, Y6
-	VPADDQ      Y10, Y6, Y6
-	VMOVAPD     Y14, Y10
-	VFMADD231PD Y13, Y12, Y10
-	VMOVDQU     Y1, 96(CX)
-	VSUBPD      Y3, Y10, Y1
-	VFMSUB231PD Y13, Y12, Y1
-	VPADDQ      Y5, Y10, Y5
-	VPADDQ      Y6, Y1, Y1
-	VMOVAPD     Y14, Y6
-	VFMADD231PD Y15, Y9, Y6
-	VSUBPD      Y3, Y6, Y10
-	VFMSUB231PD Y15, Y9, Y10
-	VPADDQ      Y5, Y6, Y5
-	VPADDQ      Y1, Y10, Y1
-	VMOVDQU     832(DX), Y6
-	VPADDQ      Y8, Y6, Y6
-	VSUBPD      Y8, Y6, Y6
 	VMOVDQU     832(AX), Y10
 	VPADDQ      Y8, Y10, Y10
 	VSUBPD      Y8, Y10, Y10
-	VMOVDQU     Y2, 128(CX)
-	VMOVAPD     Y14, Y2
-	VFMADD231PD Y7, Y6, Y2
-	VMOVDQU     Y1, 480(CX)
-	VSUBPD      Y3, Y2, Y1
-	VFMSUB231PD Y7, Y6, Y1
-	VPADDQ      Y5, Y1, Y1
-	VMOVAPD     Y14, Y5
-	VFMADD231PD Y13, Y4, Y5
-	VMOVDQU     Y0, 512(CX)
-	VSUBPD      Y3, Y5, Y0
-	VFMSUB231PD Y13, Y4, Y0
-	VPADDQ      Y2, Y5, Y2
+	VMOVDQU     Y3, 96(CX)
+	VMOVAPD     Y8, Y3
+	VFMADD231PD Y5, Y4, Y3
+	VMOVDQU     Y0, 128(CX)
+	VSUBPD      Y15, Y3, Y0
+	VFMSUB231PD Y5, Y4, Y0
 	VPADDQ      Y1, Y0, Y0
-	VMOVAPD     Y14, Y1
-	VFMADD231PD Y15, Y12, Y1
-	VSUBPD      Y3, Y1, Y5
-	VFMSUB231PD Y15, Y12, Y5
-	VPADDQ      Y2, Y1, Y1
-	VPADDQ      Y0, Y5, Y0
-	VMOVAPD     Y14, Y2
-	VFMADD231PD Y10, Y9, Y2
-	VSUBPD      Y3, Y2, Y5
-	VFMSUB231PD Y10, Y9, Y5
+	VMOVAPD     Y8, Y1
+	VFMADD231PD Y13, Y7, Y1
+	VMOVDQU     Y2, 480(CX)
+	VSUBPD      Y15, Y1, Y2
+	VFMSUB231PD Y13, Y7, Y2
+	VPADDQ      Y3, Y1, Y1
+	VPADDQ      Y0, Y2, Y0
+	VMOVAPD     Y8, Y2
+	VFMADD231PD Y14, Y12, Y2
+	VSUBPD      Y15, Y2, Y3
+	VFMSUB231PD Y14, Y12, Y3
 	VPADDQ      Y1, Y2, Y1
-	VPADDQ      Y0, Y5, Y0
+	VPADDQ      Y0, Y3, Y0
+	VMOVAPD     Y8, Y2
+	VFMADD231PD Y10, Y9, Y2
+	VSUBPD      Y15, Y2, Y3
+	VFMSUB231PD Y10, Y9, Y3
+	VPADDQ      Y1, Y2, Y1
+	VPADDQ      Y0, Y3, Y0
 	VMOVDQU     896(DX), Y2
 	VPADDQ      Y8, Y2, Y2
 	VSUBPD      Y8, Y2, Y2
-	VMOVDQU     896(AX), Y5
-	VPADDQ      Y8, Y5, Y5
-	VSUBPD      Y8, Y5, Y5
-	VMOVAPD     Y14, Y8
-	VFMADD231PD Y7, Y2, Y8
-	VMOVDQU     Y0, 544(CX)
-	VSUBPD      Y3, Y8, Y0
-	VFMSUB231PD Y7, Y2, Y0
-	VPADDQ      Y1, Y0, Y0
-	VMOVAPD     Y14, Y1
-	VFMADD231PD Y13, Y6, Y1
-	VSUBPD      Y3, Y1, Y7
-	VFMSUB231PD Y13, Y6, Y7
-	VPADDQ      Y8, Y1, Y1
-	VPADDQ      Y0, Y7, Y0
-	VMOVAPD     Y14, Y7
-	VFMADD231PD Y15, Y4, Y7
-	VSUBPD      Y3, Y7, Y8
-	VFMSUB231PD Y15, Y4, Y8
-	VPADDQ      Y1, Y7, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y14, Y7
-	VFMADD231PD Y10, Y12, Y7
-	VSUBPD      Y3, Y7, Y8
-	VFMSUB231PD Y10, Y12, Y8
-	VPADDQ      Y1, Y7, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y14, Y7
-	VFMADD231PD Y5, Y9, Y7
-	VSUBPD      Y3, Y7, Y8
-	VFMSUB231PD Y5, Y9, Y8
-	VPADDQ      Y1, Y7, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y14, Y7
-	VFMADD231PD Y13, Y2, Y7
-	VSUBPD      Y3, Y7, Y8
-	VFMSUB231PD Y13, Y2, Y8
-	VPADDQ      Y1, Y8, Y1
-	VMOVAPD     Y14, Y8
-	VFMADD231PD Y15, Y6, Y8
-	VSUBPD      Y3, Y8, Y9
-	VFMSUB231PD Y15, Y6, Y9
-	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y1, Y9, Y1
-	VMOVAPD     Y14, Y8
-	VFMADD231PD Y10, Y4, Y8
-	VSUBPD      Y3, Y8, Y9
-	VFMSUB231PD Y10, Y4, Y9
-	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y1, Y9, Y1
-	VMOVAPD     Y14, Y8
-	VFMADD231PD Y5, Y12, Y8
-	VSUBPD      Y3, Y8, Y9
-	VFMSUB231PD Y5, Y12, Y9
-	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y1, Y9, Y1
-	VPADDQ      Y11, Y1, Y8
-	VPADDQ      Y1, Y1, Y9
-	VPADDQ      Y8, Y9, Y8
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y8, Y1, Y1
-	VMOVAPD     Y14, Y8
-	VFMADD231PD Y15, Y2, Y8
-	VSUBPD      Y3, Y8, Y9
-	VFMSUB231PD Y15, Y2, Y9
+	VMOVDQU     896(AX), Y3
+	VPADDQ      Y8, Y3, Y3
+	VSUBPD      Y8, Y3, Y3
+	VMOVDQU     Y0, 512(CX)
+	VMOVAPD     Y8, Y0
+	VFMADD231PD Y5, Y2, Y0
+	VMOVDQU     Y6, 544(CX)
+	VSUBPD      Y15, Y0, Y6
+	VFMSUB231PD Y5, Y2, Y6
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y8, Y5
+	VFMADD231PD Y13, Y4, Y5
+	VSUBPD      Y15, Y5, Y6
+	VFMSUB231PD Y13, Y4, Y6
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y8, Y5
+	VFMADD231PD Y14, Y7, Y5
+	VSUBPD      Y15, Y5, Y6
+	VFMSUB231PD Y14, Y7, Y6
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y8, Y5
+	VFMADD231PD Y10, Y12, Y5
+	VSUBPD      Y15, Y5, Y6
+	VFMSUB231PD Y10, Y12, Y6
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y8, Y5
+	VFMADD231PD Y3, Y9, Y5
+	VSUBPD      Y15, Y5, Y6
+	VFMSUB231PD Y3, Y9, Y6
+	VPADDQ      Y0, Y5, Y0
+	VPADDQ      Y1, Y6, Y1
+	VMOVAPD     Y8, Y5
+	VFMADD231PD Y13, Y2, Y5
+	VSUBPD      Y15, Y5, Y6
+	VFMSUB231PD Y13, Y2, Y6
+	VPADDQ      Y0, Y6, Y0
+	VMOVAPD     Y8, Y6
+	VFMADD231PD Y14, Y4, Y6
+	VSUBPD      Y15, Y6, Y9
+	VFMSUB231PD Y14, Y4, Y9
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y0, Y9, Y0
+	VMOVAPD     Y8, Y6
+	VFMADD231PD Y10, Y7, Y6
+	VSUBPD      Y15, Y6, Y9
+	VFMSUB231PD Y10, Y7, Y9
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y0, Y9, Y0
+	VMOVAPD     Y8, Y6
+	VFMADD231PD Y3, Y12, Y6
+	VSUBPD      Y15, Y6, Y9
+	VFMSUB231PD Y3, Y12, Y9
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y0, Y9, Y0
+	VPADDQ      Y11, Y0, Y6
+	VPADDQ      Y0, Y0, Y9
+	VPADDQ      Y6, Y9, Y6
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y6, Y0, Y0
+	VMOVAPD     Y8, Y6
+	VFMADD231PD Y14, Y2, Y6
+	VSUBPD      Y15, Y6, Y9
+	VFMSUB231PD Y14, Y2, Y9
+	VPADDQ      Y5, Y9, Y5
+	VMOVAPD     Y8, Y9
+	VFMADD231PD Y10, Y4, Y9
+	VSUBPD      Y15, Y9, Y11
+	VFMSUB231PD Y10, Y4, Y11
+	VPADDQ      Y6, Y9, Y6
+	VPADDQ      Y5, Y11, Y5
+	VMOVAPD     Y8, Y9
+	VFMADD231PD Y3, Y7, Y9
+	VSUBPD      Y15, Y9, Y11
+	VFMSUB231PD Y3, Y7, Y11
+	VPADDQ      Y6, Y9, Y6
+	VPADDQ      Y5, Y11, Y5
+	VPADDQ      544(CX), Y5, Y7
+	VPADDQ      Y5, Y5, Y9
 	VPADDQ      Y7, Y9, Y7
-	VMOVAPD     Y14, Y9
-	VFMADD231PD Y10, Y6, Y9
-	VSUBPD      Y3, Y9, Y11
-	VFMSUB231PD Y10, Y6, Y11
-	VPADDQ      Y8, Y9, Y8
-	VPADDQ      Y7, Y11, Y7
-	VMOVAPD     Y14, Y9
-	VFMADD231PD Y5, Y4, Y9
-	VSUBPD      Y3, Y9, Y11
-	VFMSUB231PD Y5, Y4, Y11
-	VPADDQ      Y8, Y9, Y4
-	VPADDQ      Y7, Y11, Y7
-	VPADDQ      512(CX), Y7, Y8
-	VPADDQ      Y7, Y7, Y9
-	VPADDQ      Y8, Y9, Y8
-	VPSLLQ      $0x04, Y7, Y7
-	VPADDQ      Y8, Y7, Y7
-	VMOVAPD     Y14, Y8
-	VFMADD231PD Y10, Y2, Y8
-	VSUBPD      Y3, Y8, Y9
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y7, Y5, Y5
+	VMOVAPD     Y8, Y7
+	VFMADD231PD Y10, Y2, Y7
+	VSUBPD      Y15, Y7, Y9
 	VFMSUB231PD Y10, Y2, Y9
-	VPADDQ      Y4, Y9, Y4
-	VMOVAPD     Y14, Y9
-	VFMADD231PD Y5, Y6, Y9
-	VSUBPD      Y3, Y9, Y10
-	VFMSUB231PD Y5, Y6, Y10
-	VPADDQ      Y8, Y9, Y6
-	VPADDQ      Y4, Y10, Y4
-	VPADDQ      480(CX), Y4, Y8
-	VPADDQ      Y4, Y4, Y9
-	VPADDQ      Y8, Y9, Y8
-	VPSLLQ      $0x04, Y4, Y4
-	VPADDQ      Y8, Y4, Y4
-	VMOVAPD     Y14, Y8
-	VFMADD231PD Y5, Y2, Y8
-	VSUBPD      Y3, Y8, Y3
-	VFMSUB231PD Y5, Y2, Y3
-	VPADDQ      Y6, Y3, Y2
-	VPADDQ      544(CX), Y2, Y3
-	VPADDQ      Y2, Y2, Y5
-	VPADDQ      Y3, Y5, Y3
+	VPADDQ      Y6, Y9, Y6
+	VMOVAPD     Y8, Y9
+	VFMADD231PD Y3, Y4, Y9
+	VSUBPD      Y15, Y9, Y10
+	VFMSUB231PD Y3, Y4, Y10
+	VPADDQ      Y7, Y9, Y4
+	VPADDQ      Y6, Y10, Y6
+	VPADDQ      480(CX), Y6, Y7
+	VPADDQ      Y6, Y6, Y9
+	VPADDQ      Y7, Y9, Y7
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y7, Y6, Y6
+	VMOVAPD     Y8, Y7
+	VFMADD231PD Y3, Y2, Y7
+	VSUBPD      Y15, Y7, Y8
+	VFMSUB231PD Y3, Y2, Y8
+	VPADDQ      Y4, Y8, Y2
+	VPADDQ      512(CX), Y2, Y3
+	VPADDQ      Y2, Y2, Y4
+	VPADDQ      Y3, Y4, Y3
 	VPSLLQ      $0x04, Y2, Y2
 	VPADDQ      Y3, Y2, Y2
-	VPADDQ      Y0, Y8, Y0
-	VPADDQ      Y8, Y8, Y3
-	VPADDQ      Y0, Y3, Y0
-	VPSLLQ      $0x04, Y8, Y3
-	VPADDQ      Y0, Y3, Y0
-	VPADDQ      Y1, Y1, Y1
+	VPADDQ      Y1, Y7, Y1
 	VPADDQ      Y7, Y7, Y3
-	VPADDQ      Y4, Y4, Y4
-	VPADDQ      Y2, Y2, Y2
+	VPADDQ      Y1, Y3, Y1
+	VPSLLQ      $0x04, Y7, Y3
+	VPADDQ      Y1, Y3, Y1
 	VPADDQ      Y0, Y0, Y0
-	VPSUBQ      128(CX), Y1, Y5
+	VPADDQ      Y5, Y5, Y3
+	VPADDQ      Y6, Y6, Y4
+	VPADDQ      Y2, Y2, Y2
+	VPADDQ      Y1, Y1, Y1
+	VPSUBQ      128(CX), Y0, Y5
 	VPSUBQ      96(CX), Y3, Y6
 	VPSUBQ      64(CX), Y4, Y7
 	VPSUBQ      32(CX), Y2, Y8
-	VPSUBQ      (CX), Y0, Y9
-	VPADDQ      constantb53bffffffffedab<>+0(SB), Y5, Y5
-	VPADDQ      constant615bffffffffff09<>+0(SB), Y6, Y6
-	VPADDQ      constantd7bffffffffff09<>+0(SB), Y7, Y7
-	VPADDQ      constantb99bffffffffff09<>+0(SB), Y8, Y8
-	VPADDQ      constant65bbffffffffff09<>+0(SB), Y9, Y9
-	VMOVDQU     constant7ffffffffffff<>+0(SB), Y10
+	VPSUBQ      (CX), Y1, Y9
+	VPADDQ      constant3dbbffffffffedab<>+0(SB), Y5, Y5
+	VPADDQ      constant45bffffffffff09<>+0(SB), Y6, Y6
+	VPADDQ      constantcafbffffffffff09<>+0(SB), Y7, Y7
+	VPADDQ      constant919bffffffffff09<>+0(SB), Y8, Y8
+	VPADDQ      constant583bffffffffff09<>+0(SB), Y9, Y9
+	VMOVDQU     constant4007ffffffffffff<>+0(SB), Y10
 	VPAND       Y10, Y5, Y11
 	VPSRLQ      $0x33, Y9, Y12
 	VPMULUDQ    constant13<>+0(SB), Y12, Y12
 	VPADDQ      Y11, Y12, Y11
+	VSUBPD      constant4004000000009800<>+0(SB), Y11, Y11
 	VPAND       Y6, Y10, Y12
 	VPSRLQ      $0x33, Y5, Y5
 	VPADDQ      Y12, Y5, Y5
-	VPAND       Y7, Y10, Y12
+	VMOVDQU     constant4004000000000800<>+0(SB), Y12
+	VSUBPD      Y12, Y5, Y5
+	VPAND       Y7, Y10, Y13
 	VPSRLQ      $0x33, Y6, Y6
-	VPADDQ      Y12, Y6, Y6
-	VPAND       Y8, Y10, Y12
+	VPADDQ      Y13, Y6, Y6
+	VSUBPD      Y12, Y6, Y6
+	VPAND       Y8, Y10, Y13
 	VPSRLQ      $0x33, Y7, Y7
-	VPADDQ      Y12, Y7, Y7
+	VPADDQ      Y13, Y7, Y7
+	VSUBPD      Y12, Y7, Y7
 	VPAND       Y9, Y10, Y9
 	VPSRLQ      $0x33, Y8, Y8
 	VPADDQ      Y9, Y8, Y8
-	VMOVDQU     constant4330000000000000<>+0(SB), Y9
-	VPADDQ      Y9, Y11, Y11
-	VMOVDQU     constant4334000000000000<>+0(SB), Y12
-	VSUBPD      Y12, Y11, Y11
-	VPADDQ      Y9, Y5, Y5
-	VSUBPD      Y12, Y5, Y5
-	VPADDQ      Y9, Y6, Y6
-	VSUBPD      Y12, Y6, Y6
-	VPADDQ      Y9, Y7, Y7
-	VSUBPD      Y12, Y7, Y7
-	VPADDQ      Y9, Y8, Y8
 	VSUBPD      Y12, Y8, Y8
-	VPADDQ      128(CX), Y1, Y1
+	VPADDQ      128(CX), Y0, Y0
 	VPADDQ      96(CX), Y3, Y3
 	VPADDQ      64(CX), Y4, Y4
 	VPADDQ      32(CX), Y2, Y2
-	VPADDQ      (CX), Y0, Y0
-	VPADDQ      constant1cbfffffffffe71<>+0(SB), Y1, Y1
-	VPADDQ      constant74bffffffffff5b<>+0(SB), Y3, Y3
-	VPADDQ      constantccbffffffffff7f<>+0(SB), Y4, Y4
-	VPADDQ      constant124bffffffffffa3<>+0(SB), Y2, Y2
-	VPADDQ      constant17cbffffffffffc7<>+0(SB), Y0, Y0
-	VPAND       Y1, Y10, Y13
-	VPSRLQ      $0x33, Y0, Y14
-	VPMULUDQ    constant13<>+0(SB), Y14, Y14
-	VPADDQ      Y13, Y14, Y13
-	VPAND       Y3, Y10, Y14
-	VPSRLQ      $0x33, Y1, Y1
-	VPADDQ      Y14, Y1, Y1
-	VPAND       Y4, Y10, Y14
-	VPSRLQ      $0x33, Y3, Y3
-	VPADDQ      Y14, Y3, Y3
-	VPAND       Y2, Y10, Y14
-	VPSRLQ      $0x33, Y4, Y4
-	VPADDQ      Y14, Y4, Y4
-	VPAND       Y0, Y10, Y0
-	VPSRLQ      $0x33, Y2, Y2
-	VPADDQ      Y0, Y2, Y0
-	VPADDQ      Y9, Y13, Y2
-	VSUBPD      Y12, Y2, Y2
-	VPADDQ      Y9, Y1, Y1
-	VSUBPD      Y12, Y1, Y1
-	VPADDQ      Y9, Y3, Y3
-	VSUBPD      Y12, Y3, Y3
-	VPADDQ      Y9, Y4, Y4
-	VSUBPD      Y12, Y4, Y4
-	VPADDQ      Y9, Y0, Y0
+	VPADDQ      (CX), Y1, Y1
+	VPADDQ      constant1b4bfffffffffe71<>+0(SB), Y0, Y0
+	VPADDQ      constant704bffffffffff5b<>+0(SB), Y3, Y3
+	VPADDQ      constantc54bffffffffff7f<>+0(SB), Y4, Y4
+	VPADDQ      constant1a4bffffffffffa3<>+0(SB), Y2, Y2
+	VPADDQ      constant6f4bffffffffffc7<>+0(SB), Y1, Y1
+	VPAND       Y0, Y10, Y9
+	VPSRLQ      $0x33, Y1, Y13
+	VPMULUDQ    constant13<>+0(SB), Y13, Y13
+	VPADDQ      Y9, Y13, Y9
+	VSUBPD      constant4004000000009800<>+0(SB), Y9, Y9
+	VPAND       Y3, Y10, Y13
+	VPSRLQ      $0x33, Y0, Y0
+	VPADDQ      Y13, Y0, Y0
 	VSUBPD      Y12, Y0, Y0
-	VMOVDQU     constant4668000000000000<>+0(SB), Y9
-	VMOVAPD     Y9, Y12
-	VMOVDQU     448(CX), Y13
-	VMOVDQU     416(CX), Y14
-	VFMADD231PD Y13, Y14, Y12
-	VMOVDQU     constant4668000000000003<>+0(SB), Y15
+	VPAND       Y4, Y10, Y13
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y13, Y3, Y3
+	VSUBPD      Y12, Y3, Y3
+	VPAND       Y2, Y10, Y13
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y13, Y4, Y4
+	VSUBPD      Y12, Y4, Y4
+	VPAND       Y1, Y10, Y1
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y1, Y2, Y1
+	VSUBPD      Y12, Y1, Y1
+	VMOVDQU     constant4008000000000000<>+0(SB), Y2
+	VMOVAPD     Y2, Y10
+	VMOVDQU     448(CX), Y12
+	VMOVDQU     416(CX), Y13
+	VFMADD231PD Y12, Y13, Y10
+	VMOVDQU     constant4008000000000003<>+0(SB), Y14
+	VSUBPD      Y14, Y10, Y15
+	VFMSUB231PD Y12, Y13, Y15
 	VMOVDQU     Y8, (CX)
-	VSUBPD      Y15, Y12, Y8
-	VFMSUB231PD Y13, Y14, Y8
+	VMOVAPD     Y2, Y8
 	VMOVDQU     Y7, 32(CX)
-	VMOVAPD     Y9, Y7
+	VMOVDQU     384(CX), Y7
+	VFMADD231PD Y7, Y12, Y8
 	VMOVDQU     Y6, 64(CX)
-	VMOVDQU     384(CX), Y6
-	VFMADD231PD Y6, Y13, Y7
+	VSUBPD      Y14, Y8, Y6
+	VFMSUB231PD Y12, Y7, Y6
 	VMOVDQU     Y5, 96(CX)
-	VSUBPD      Y15, Y7, Y5
-	VFMSUB231PD Y13, Y6, Y5
+	VMOVAPD     Y8, Y5
 	VMOVDQU     Y11, 128(CX)
-	VMOVAPD     Y7, Y11
-	VMOVDQU     Y0, 480(CX)
-	VMOVDQU     352(CX), Y0
-	VFMADD231PD Y0, Y14, Y11
-	VSUBPD      Y7, Y11, Y7
-	VFMSUB231PD Y0, Y14, Y7
-	VADDPD      Y5, Y7, Y7
-	VPADDQ      Y12, Y7, Y5
-	VMOVAPD     Y9, Y7
-	VMOVDQU     320(CX), Y12
-	VFMADD231PD Y12, Y13, Y7
+	VMOVDQU     352(CX), Y11
+	VFMADD231PD Y11, Y13, Y5
+	VSUBPD      Y8, Y5, Y8
+	VFMSUB231PD Y11, Y13, Y8
+	VADDPD      Y6, Y8, Y8
+	VPADDQ      Y10, Y8, Y6
+	VMOVAPD     Y2, Y8
+	VMOVDQU     320(CX), Y10
+	VFMADD231PD Y10, Y12, Y8
+	VMOVDQU     Y1, 480(CX)
+	VSUBPD      Y14, Y8, Y1
+	VFMSUB231PD Y12, Y10, Y1
 	VMOVDQU     Y4, 512(CX)
-	VSUBPD      Y15, Y7, Y4
-	VFMSUB231PD Y13, Y12, Y4
+	VMOVAPD     Y8, Y4
+	VFMADD231PD Y11, Y7, Y4
+	VSUBPD      Y8, Y4, Y8
+	VFMSUB231PD Y11, Y7, Y8
+	VADDPD      Y1, Y8, Y8
+	VPADDQ      Y5, Y8, Y1
+	VMOVAPD     Y2, Y5
+	VMOVDQU     288(CX), Y8
+	VFMADD231PD Y8, Y13, Y5
 	VMOVDQU     Y3, 544(CX)
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y0, Y6, Y3
-	VSUBPD      Y7, Y3, Y7
-	VFMSUB231PD Y0, Y6, Y7
-	VADDPD      Y4, Y7, Y7
-	VPADDQ      Y11, Y7, Y4
-	VMOVAPD     Y9, Y7
-	VMOVDQU     288(CX), Y11
-	VFMADD231PD Y11, Y14, Y7
-	VMOVDQU     Y1, 576(CX)
-	VSUBPD      Y15, Y7, Y1
-	VFMSUB231PD Y11, Y14, Y1
-	VPADDQ      Y3, Y7, Y3
-	VPADDQ      Y4, Y1, Y1
-	VMOVAPD     Y9, Y4
-	VMOVDQU     256(CX), Y7
-	VFMADD231PD Y7, Y13, Y4
-	VMOVDQU     Y2, 608(CX)
-	VSUBPD      Y15, Y4, Y2
-	VFMSUB231PD Y13, Y7, Y2
-	VMOVAPD     Y4, Y10
-	VFMADD231PD Y0, Y12, Y10
-	VSUBPD      Y4, Y10, Y4
-	VFMSUB231PD Y0, Y12, Y4
-	VADDPD      Y2, Y4, Y4
-	VPADDQ      Y3, Y4, Y2
-	VMOVAPD     Y9, Y3
-	VFMADD231PD Y11, Y6, Y3
-	VSUBPD      Y15, Y3, Y4
-	VFMSUB231PD Y11, Y6, Y4
+	VSUBPD      Y14, Y5, Y3
+	VFMSUB231PD Y8, Y13, Y3
+	VPADDQ      Y4, Y5, Y4
+	VPADDQ      Y1, Y3, Y1
+	VMOVAPD     Y2, Y3
+	VMOVDQU     256(CX), Y5
+	VFMADD231PD Y5, Y12, Y3
+	VMOVDQU     Y0, 576(CX)
+	VSUBPD      Y14, Y3, Y0
+	VFMSUB231PD Y12, Y5, Y0
+	VMOVDQU     Y9, 608(CX)
+	VMOVAPD     Y3, Y9
+	VFMADD231PD Y11, Y10, Y9
+	VSUBPD      Y3, Y9, Y3
+	VFMSUB231PD Y11, Y10, Y3
+	VADDPD      Y0, Y3, Y3
+	VPADDQ      Y4, Y3, Y0
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y8, Y7, Y3
+	VSUBPD      Y14, Y3, Y4
+	VFMSUB231PD Y8, Y7, Y4
 	VMOVDQU     Y1, 640(CX)
 	VMOVAPD     Y3, Y1
-	VMOVDQU     Y5, 672(CX)
-	VMOVDQU     224(CX), Y5
-	VFMADD231PD Y5, Y14, Y1
+	VMOVDQU     Y6, 672(CX)
+	VMOVDQU     224(CX), Y6
+	VFMADD231PD Y6, Y13, Y1
 	VSUBPD      Y3, Y1, Y3
-	VFMSUB231PD Y5, Y14, Y3
+	VFMSUB231PD Y6, Y13, Y3
 	VADDPD      Y4, Y3, Y3
-	VPADDQ      Y10, Y1, Y1
-	VPADDQ      Y2, Y3, Y2
-	VMOVAPD     Y9, Y3
-	VMOVDQU     192(CX), Y4
-	VFMADD231PD Y4, Y13, Y3
-	VSUBPD      Y15, Y3, Y10
-	VFMSUB231PD Y13, Y4, Y10
-	VMOVAPD     Y3, Y13
-	VFMADD231PD Y0, Y7, Y13
-	VSUBPD      Y3, Y13, Y3
-	VFMSUB231PD Y0, Y7, Y3
-	VADDPD      Y10, Y3, Y3
-	VPADDQ      Y1, Y3, Y1
-	VMOVAPD     Y9, Y3
-	VFMADD231PD Y11, Y12, Y3
-	VSUBPD      Y15, Y3, Y10
-	VFMSUB231PD Y11, Y12, Y10
-	VMOVDQU     Y2, 704(CX)
-	VMOVAPD     Y3, Y2
-	VFMADD231PD Y5, Y6, Y2
-	VSUBPD      Y3, Y2, Y3
-	VFMSUB231PD Y5, Y6, Y3
-	VADDPD      Y10, Y3, Y3
-	VPADDQ      Y13, Y2, Y2
-	VPADDQ      Y1, Y3, Y1
-	VMOVAPD     Y9, Y3
-	VMOVDQU     160(CX), Y10
-	VFMADD231PD Y10, Y14, Y3
-	VSUBPD      Y15, Y3, Y13
-	VFMSUB231PD Y10, Y14, Y13
-	VPADDQ      Y2, Y3, Y2
-	VPADDQ      Y1, Y13, Y1
-	VMOVAPD     Y9, Y3
-	VFMADD231PD Y0, Y4, Y3
-	VSUBPD      Y15, Y3, Y13
-	VFMSUB231PD Y0, Y4, Y13
-	VMOVAPD     Y3, Y0
-	VFMADD231PD Y11, Y7, Y0
-	VSUBPD      Y3, Y0, Y3
-	VFMSUB231PD Y11, Y7, Y3
-	VADDPD      Y13, Y3, Y3
-	VPADDQ      Y2, Y3, Y2
-	VMOVAPD     Y9, Y3
-	VFMADD231PD Y5, Y12, Y3
-	VSUBPD      Y15, Y3, Y13
-	VFMSUB231PD Y5, Y12, Y13
-	VMOVAPD     Y3, Y14
-	VFMADD231PD Y10, Y6, Y14
-	VSUBPD      Y3, Y14, Y3
-	VFMSUB231PD Y10, Y6, Y3
-	VADDPD      Y13, Y3, Y3
-	VPADDQ      Y0, Y14, Y0
-	VPADDQ      Y2, Y3, Y2
-	VPADDQ      Y8, Y2, Y3
-	VPADDQ      Y2, Y2, Y8
-	VPADDQ      Y3, Y8, Y3
-	VPSLLQ      $0x04, Y2, Y2
-	VPADDQ      Y3, Y2, Y2
-	VMOVAPD     Y9, Y3
-	VFMADD231PD Y11, Y4, Y3
-	VSUBPD      Y15, Y3, Y8
-	VFMSUB231PD Y11, Y4, Y8
-	VMOVAPD     Y3, Y13
-	VFMADD231PD Y5, Y7, Y13
-	VSUBPD      Y3, Y13, Y3
-	VFMSUB231PD Y5, Y7, Y3
-	VADDPD      Y8, Y3, Y3
+	VPADDQ      Y9, Y1, Y1
 	VPADDQ      Y0, Y3, Y0
-	VMOVAPD     Y9, Y3
-	VFMADD231PD Y10, Y12, Y3
-	VSUBPD      Y15, Y3, Y8
-	VFMSUB231PD Y10, Y12, Y8
-	VPADDQ      Y13, Y3, Y3
-	VPADDQ      Y0, Y8, Y0
-	VPADDQ      672(CX), Y0, Y8
-	VPADDQ      Y0, Y0, Y13
-	VPADDQ      Y8, Y13, Y8
+	VMOVAPD     Y2, Y3
+	VMOVDQU     192(CX), Y4
+	VFMADD231PD Y4, Y12, Y3
+	VSUBPD      Y14, Y3, Y9
+	VFMSUB231PD Y12, Y4, Y9
+	VMOVAPD     Y3, Y12
+	VFMADD231PD Y11, Y5, Y12
+	VSUBPD      Y3, Y12, Y3
+	VFMSUB231PD Y11, Y5, Y3
+	VADDPD      Y9, Y3, Y3
+	VPADDQ      Y1, Y3, Y1
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y8, Y10, Y3
+	VSUBPD      Y14, Y3, Y9
+	VFMSUB231PD Y8, Y10, Y9
+	VMOVDQU     Y0, 704(CX)
+	VMOVAPD     Y3, Y0
+	VFMADD231PD Y6, Y7, Y0
+	VSUBPD      Y3, Y0, Y3
+	VFMSUB231PD Y6, Y7, Y3
+	VADDPD      Y9, Y3, Y3
+	VPADDQ      Y12, Y0, Y0
+	VPADDQ      Y1, Y3, Y1
+	VMOVAPD     Y2, Y3
+	VMOVDQU     160(CX), Y9
+	VFMADD231PD Y9, Y13, Y3
+	VSUBPD      Y14, Y3, Y12
+	VFMSUB231PD Y9, Y13, Y12
+	VPADDQ      Y0, Y3, Y0
+	VPADDQ      Y1, Y12, Y1
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y11, Y4, Y3
+	VSUBPD      Y14, Y3, Y12
+	VFMSUB231PD Y11, Y4, Y12
+	VMOVAPD     Y3, Y11
+	VFMADD231PD Y8, Y5, Y11
+	VSUBPD      Y3, Y11, Y3
+	VFMSUB231PD Y8, Y5, Y3
+	VADDPD      Y12, Y3, Y3
+	VPADDQ      Y0, Y3, Y0
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y6, Y10, Y3
+	VSUBPD      Y14, Y3, Y12
+	VFMSUB231PD Y6, Y10, Y12
+	VMOVAPD     Y3, Y13
+	VFMADD231PD Y9, Y7, Y13
+	VSUBPD      Y3, Y13, Y3
+	VFMSUB231PD Y9, Y7, Y3
+	VADDPD      Y12, Y3, Y3
+	VPADDQ      Y11, Y13, Y11
+	VPADDQ      Y0, Y3, Y0
+	VPADDQ      Y15, Y0, Y3
+	VPADDQ      Y0, Y0, Y12
+	VPADDQ      Y3, Y12, Y3
 	VPSLLQ      $0x04, Y0, Y0
-	VPADDQ      Y8, Y0, Y0
-	VMOVAPD     Y9, Y8
-	VFMADD231PD Y5, Y4, Y8
-	VSUBPD      Y15, Y8, Y13
-	VFMSUB231PD Y5, Y4, Y13
-	VMOVAPD     Y8, Y14
-	VFMADD231PD Y10, Y7, Y14
-	VSUBPD      Y8, Y14, Y8
-	VFMSUB231PD Y10, Y7, Y8
-	VADDPD      Y13, Y8, Y8
-	VPADDQ      Y3, Y8, Y3
-	VPADDQ      640(CX), Y3, Y8
+	VPADDQ      Y3, Y0, Y0
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y8, Y4, Y3
+	VSUBPD      Y14, Y3, Y12
+	VFMSUB231PD Y8, Y4, Y12
+	VMOVAPD     Y3, Y13
+	VFMADD231PD Y6, Y5, Y13
+	VSUBPD      Y3, Y13, Y3
+	VFMSUB231PD Y6, Y5, Y3
+	VADDPD      Y12, Y3, Y3
+	VPADDQ      Y11, Y3, Y3
+	VMOVAPD     Y2, Y11
+	VFMADD231PD Y9, Y10, Y11
+	VSUBPD      Y14, Y11, Y12
+	VFMSUB231PD Y9, Y10, Y12
+	VPADDQ      Y13, Y11, Y11
+	VPADDQ      Y3, Y12, Y3
+	VPADDQ      672(CX), Y3, Y12
 	VPADDQ      Y3, Y3, Y13
-	VPADDQ      Y8, Y13, Y8
+	VPADDQ      Y12, Y13, Y12
 	VPSLLQ      $0x04, Y3, Y3
-	VPADDQ      Y8, Y3, Y3
-	VMOVAPD     Y9, Y8
-	VFMADD231PD Y10, Y4, Y8
-	VSUBPD      Y15, Y8, Y13
-	VFMSUB231PD Y10, Y4, Y13
-	VPADDQ      Y14, Y13, Y13
-	VPADDQ      704(CX), Y13, Y14
-	VPADDQ      Y13, Y13, Y10
-	VPADDQ      Y14, Y10, Y10
+	VPADDQ      Y12, Y3, Y3
+	VMOVAPD     Y2, Y12
+	VFMADD231PD Y6, Y4, Y12
+	VSUBPD      Y14, Y12, Y13
+	VFMSUB231PD Y6, Y4, Y13
+	VMOVAPD     Y12, Y15
+	VFMADD231PD Y9, Y5, Y15
+	VSUBPD      Y12, Y15, Y12
+	VFMSUB231PD Y9, Y5, Y12
+	VADDPD      Y13, Y12, Y12
+	VPADDQ      Y11, Y12, Y11
+	VPADDQ      640(CX), Y11, Y12
+	VPADDQ      Y11, Y11, Y13
+	VPADDQ      Y12, Y13, Y12
+	VPSLLQ      $0x04, Y11, Y11
+	VPADDQ      Y12, Y11, Y11
+	VMOVAPD     Y2, Y12
+	VFMADD231PD Y9, Y4, Y12
+	VSUBPD      Y14, Y12, Y13
+	VFMSUB231PD Y9, Y4, Y13
+	VPADDQ      Y15, Y13, Y13
+	VPADDQ      704(CX), Y13, Y15
+	VPADDQ      Y13, Y13, Y9
+	VPADDQ      Y15, Y9, Y9
 	VPSLLQ      $0x04, Y13, Y13
-	VPADDQ      Y10, Y13, Y10
-	VPADDQ      Y1, Y8, Y1
-	VPADDQ      Y8, Y8, Y13
+	VPADDQ      Y9, Y13, Y9
+	VPADDQ      Y1, Y12, Y1
+	VPADDQ      Y12, Y12, Y13
 	VPADDQ      Y1, Y13, Y1
-	VPSLLQ      $0x04, Y8, Y8
-	VPADDQ      Y1, Y8, Y1
-	VPADDQ      constant1747ffffffffff55<>+0(SB), Y2, Y2
-	VPADDQ      constanta27ffffffffffc1<>+0(SB), Y0, Y0
-	VPADDQ      constantc3afffffffffffcf<>+0(SB), Y3, Y3
-	VPADDQ      constantb68fffffffffffdc<>+0(SB), Y10, Y8
-	VPADDQ      constant7017ffffffffffea<>+0(SB), Y1, Y1
-	VMOVDQU     constant7ffffffffffff<>+0(SB), Y10
-	VPAND       Y10, Y2, Y13
-	VPSRLQ      $0x33, Y1, Y14
-	VPMULUDQ    constant13<>+0(SB), Y14, Y14
-	VPADDQ      Y13, Y14, Y13
-	VPAND       Y0, Y10, Y14
-	VPSRLQ      $0x33, Y2, Y2
-	VPADDQ      Y14, Y2, Y2
-	VPAND       Y3, Y10, Y14
+	VPSLLQ      $0x04, Y12, Y12
+	VPADDQ      Y1, Y12, Y1
+	VPADDQ      constant7b47ffffffffff55<>+0(SB), Y0, Y0
+	VPADDQ      constantfb67ffffffffffc1<>+0(SB), Y3, Y3
+	VPADDQ      constant422fffffffffffcf<>+0(SB), Y11, Y11
+	VPADDQ      constantc24fffffffffffdc<>+0(SB), Y9, Y9
+	VPADDQ      constant917ffffffffffea<>+0(SB), Y1, Y1
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y12
+	VPAND       Y12, Y0, Y13
+	VPSRLQ      $0x33, Y1, Y15
+	VPMULUDQ    constant13<>+0(SB), Y15, Y15
+	VPADDQ      Y13, Y15, Y13
+	VPAND       Y3, Y12, Y15
 	VPSRLQ      $0x33, Y0, Y0
-	VPADDQ      Y14, Y0, Y0
-	VPAND       Y8, Y10, Y14
+	VPADDQ      Y15, Y0, Y0
+	VPAND       Y11, Y12, Y15
 	VPSRLQ      $0x33, Y3, Y3
-	VPADDQ      Y14, Y3, Y3
-	VPAND       Y1, Y10, Y1
-	VPSRLQ      $0x33, Y8, Y8
-	VPADDQ      Y1, Y8, Y1
+	VPADDQ      Y15, Y3, Y3
+	VPAND       Y9, Y12, Y15
+	VPSRLQ      $0x33, Y11, Y11
+	VPADDQ      Y15, Y11, Y11
+	VPAND       Y1, Y12, Y1
+	VPSRLQ      $0x33, Y9, Y9
+	VPADDQ      Y1, Y9, Y1
 	VMOVDQU     Y13, 960(AX)
-	VMOVDQU     Y2, 1024(AX)
-	VMOVDQU     Y0, 1088(AX)
-	VMOVDQU     Y3, 1152(AX)
+	VMOVDQU     Y0, 1024(AX)
+	VMOVDQU     Y3, 1088(AX)
+	VMOVDQU     Y11, 1152(AX)
 	VMOVDQU     Y1, 1216(AX)
-	VMOVAPD     Y9, Y0
+	VMOVAPD     Y2, Y0
 	VMOVDQU     608(CX), Y1
-	VMOVDQU     416(CX), Y2
-	VFMADD231PD Y1, Y2, Y0
-	VSUBPD      Y15, Y0, Y3
-	VFMSUB231PD Y1, Y2, Y3
-	VMOVAPD     Y9, Y8
-	VFMADD231PD Y1, Y6, Y8
-	VSUBPD      Y15, Y8, Y13
-	VFMSUB231PD Y1, Y6, Y13
-	VMOVAPD     Y8, Y14
-	VMOVDQU     576(CX), Y10
-	VFMADD231PD Y10, Y2, Y14
-	VSUBPD      Y8, Y14, Y8
-	VFMSUB231PD Y10, Y2, Y8
-	VADDPD      Y13, Y8, Y8
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y9, Y8
-	VFMADD231PD Y1, Y12, Y8
-	VSUBPD      Y15, Y8, Y13
-	VFMSUB231PD Y1, Y12, Y13
-	VMOVAPD     Y8, Y5
-	VFMADD231PD Y10, Y6, Y5
-	VSUBPD      Y8, Y5, Y8
-	VFMSUB231PD Y10, Y6, Y8
-	VADDPD      Y13, Y8, Y8
-	VPADDQ      Y14, Y8, Y8
-	VMOVAPD     Y9, Y13
-	VMOVDQU     544(CX), Y14
-	VFMADD231PD Y14, Y2, Y13
-	VSUBPD      Y15, Y13, Y11
-	VFMSUB231PD Y14, Y2, Y11
-	VPADDQ      Y5, Y13, Y5
-	VPADDQ      Y8, Y11, Y8
-	VMOVAPD     Y9, Y11
+	VMOVDQU     416(CX), Y3
+	VFMADD231PD Y1, Y3, Y0
+	VSUBPD      Y14, Y0, Y9
+	VFMSUB231PD Y1, Y3, Y9
+	VMOVAPD     Y2, Y11
 	VFMADD231PD Y1, Y7, Y11
-	VSUBPD      Y15, Y11, Y13
+	VSUBPD      Y14, Y11, Y13
 	VFMSUB231PD Y1, Y7, Y13
+	VMOVAPD     Y11, Y15
+	VMOVDQU     576(CX), Y12
+	VFMADD231PD Y12, Y3, Y15
+	VSUBPD      Y11, Y15, Y11
+	VFMSUB231PD Y12, Y3, Y11
+	VADDPD      Y13, Y11, Y11
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y2, Y11
+	VFMADD231PD Y1, Y10, Y11
+	VSUBPD      Y14, Y11, Y13
+	VFMSUB231PD Y1, Y10, Y13
+	VMOVAPD     Y11, Y6
+	VFMADD231PD Y12, Y7, Y6
+	VSUBPD      Y11, Y6, Y11
+	VFMSUB231PD Y12, Y7, Y11
+	VADDPD      Y13, Y11, Y11
+	VPADDQ      Y15, Y11, Y11
+	VMOVAPD     Y2, Y13
+	VMOVDQU     544(CX), Y15
+	VFMADD231PD Y15, Y3, Y13
+	VSUBPD      Y14, Y13, Y8
+	VFMSUB231PD Y15, Y3, Y8
+	VPADDQ      Y6, Y13, Y6
+	VPADDQ      Y11, Y8, Y8
+	VMOVAPD     Y2, Y11
+	VFMADD231PD Y1, Y5, Y11
+	VSUBPD      Y14, Y11, Y13
+	VFMSUB231PD Y1, Y5, Y13
 	VMOVDQU     Y8, 640(CX)
 	VMOVAPD     Y11, Y8
-	VFMADD231PD Y10, Y12, Y8
+	VFMADD231PD Y12, Y10, Y8
 	VSUBPD      Y11, Y8, Y11
-	VFMSUB231PD Y10, Y12, Y11
+	VFMSUB231PD Y12, Y10, Y11
 	VADDPD      Y13, Y11, Y11
-	VPADDQ      Y5, Y11, Y5
-	VMOVAPD     Y9, Y11
-	VFMADD231PD Y14, Y6, Y11
-	VSUBPD      Y15, Y11, Y13
-	VFMSUB231PD Y14, Y6, Y13
+	VPADDQ      Y6, Y11, Y6
+	VMOVAPD     Y2, Y11
+	VFMADD231PD Y15, Y7, Y11
+	VSUBPD      Y14, Y11, Y13
+	VFMSUB231PD Y15, Y7, Y13
 	VMOVDQU     Y0, 672(CX)
 	VMOVAPD     Y11, Y0
-	VMOVDQU     Y3, 704(CX)
-	VMOVDQU     512(CX), Y3
-	VFMADD231PD Y3, Y2, Y0
+	VMOVDQU     Y9, 704(CX)
+	VMOVDQU     512(CX), Y9
+	VFMADD231PD Y9, Y3, Y0
 	VSUBPD      Y11, Y0, Y11
-	VFMSUB231PD Y3, Y2, Y11
+	VFMSUB231PD Y9, Y3, Y11
 	VADDPD      Y13, Y11, Y11
 	VPADDQ      Y8, Y0, Y0
-	VPADDQ      Y5, Y11, Y5
-	VMOVAPD     Y9, Y8
+	VPADDQ      Y6, Y11, Y6
+	VMOVAPD     Y2, Y8
 	VFMADD231PD Y1, Y4, Y8
-	VSUBPD      Y15, Y8, Y11
+	VSUBPD      Y14, Y8, Y11
 	VFMSUB231PD Y1, Y4, Y11
 	VMOVAPD     Y8, Y13
-	VFMADD231PD Y10, Y7, Y13
+	VFMADD231PD Y12, Y5, Y13
 	VSUBPD      Y8, Y13, Y8
-	VFMSUB231PD Y10, Y7, Y8
+	VFMSUB231PD Y12, Y5, Y8
 	VADDPD      Y11, Y8, Y8
 	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y9, Y8
-	VFMADD231PD Y14, Y12, Y8
-	VSUBPD      Y15, Y8, Y11
-	VFMSUB231PD Y14, Y12, Y11
+	VMOVAPD     Y2, Y8
+	VFMADD231PD Y15, Y10, Y8
+	VSUBPD      Y14, Y8, Y11
+	VFMSUB231PD Y15, Y10, Y11
 	VMOVAPD     Y8, Y1
-	VFMADD231PD Y3, Y6, Y1
+	VFMADD231PD Y9, Y7, Y1
 	VSUBPD      Y8, Y1, Y8
-	VFMSUB231PD Y3, Y6, Y8
+	VFMSUB231PD Y9, Y7, Y8
 	VADDPD      Y11, Y8, Y8
 	VPADDQ      Y13, Y1, Y1
 	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y9, Y8
+	VMOVAPD     Y2, Y8
 	VMOVDQU     480(CX), Y11
-	VFMADD231PD Y11, Y2, Y8
-	VSUBPD      Y15, Y8, Y13
-	VFMSUB231PD Y11, Y2, Y13
+	VFMADD231PD Y11, Y3, Y8
+	VSUBPD      Y14, Y8, Y13
+	VFMSUB231PD Y11, Y3, Y13
 	VPADDQ      Y1, Y8, Y1
 	VPADDQ      Y0, Y13, Y0
-	VMOVAPD     Y9, Y2
-	VFMADD231PD Y10, Y4, Y2
-	VSUBPD      Y15, Y2, Y8
-	VFMSUB231PD Y10, Y4, Y8
-	VMOVAPD     Y2, Y13
-	VFMADD231PD Y14, Y7, Y13
-	VSUBPD      Y2, Y13, Y2
-	VFMSUB231PD Y14, Y7, Y2
-	VADDPD      Y8, Y2, Y2
-	VPADDQ      Y1, Y2, Y1
-	VMOVAPD     Y9, Y2
-	VFMADD231PD Y3, Y12, Y2
-	VSUBPD      Y15, Y2, Y8
-	VFMSUB231PD Y3, Y12, Y8
-	VMOVAPD     Y2, Y10
-	VFMADD231PD Y11, Y6, Y10
-	VSUBPD      Y2, Y10, Y2
-	VFMSUB231PD Y11, Y6, Y2
-	VADDPD      Y8, Y2, Y2
-	VPADDQ      Y13, Y10, Y6
-	VPADDQ      Y1, Y2, Y1
-	VPADDQ      704(CX), Y1, Y2
-	VPADDQ      Y1, Y1, Y8
-	VPADDQ      Y2, Y8, Y2
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	VMOVAPD     Y9, Y2
-	VFMADD231PD Y14, Y4, Y2
-	VSUBPD      Y15, Y2, Y8
-	VFMSUB231PD Y14, Y4, Y8
-	VMOVAPD     Y2, Y10
-	VFMADD231PD Y3, Y7, Y10
-	VSUBPD      Y2, Y10, Y2
-	VFMSUB231PD Y3, Y7, Y2
-	VADDPD      Y8, Y2, Y2
-	VPADDQ      Y6, Y2, Y2
-	VMOVAPD     Y9, Y6
-	VFMADD231PD Y11, Y12, Y6
-	VSUBPD      Y15, Y6, Y8
-	VFMSUB231PD Y11, Y12, Y8
-	VPADDQ      Y10, Y6, Y6
-	VPADDQ      Y2, Y8, Y2
-	VPADDQ      672(CX), Y2, Y8
-	VPADDQ      Y2, Y2, Y10
-	VPADDQ      Y8, Y10, Y8
-	VPSLLQ      $0x04, Y2, Y2
-	VPADDQ      Y8, Y2, Y2
-	VMOVAPD     Y9, Y8
-	VFMADD231PD Y3, Y4, Y8
-	VSUBPD      Y15, Y8, Y10
-	VFMSUB231PD Y3, Y4, Y10
-	VMOVAPD     Y8, Y12
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y12, Y4, Y3
+	VSUBPD      Y14, Y3, Y8
+	VFMSUB231PD Y12, Y4, Y8
+	VMOVAPD     Y3, Y13
+	VFMADD231PD Y15, Y5, Y13
+	VSUBPD      Y3, Y13, Y3
+	VFMSUB231PD Y15, Y5, Y3
+	VADDPD      Y8, Y3, Y3
+	VPADDQ      Y1, Y3, Y1
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y9, Y10, Y3
+	VSUBPD      Y14, Y3, Y8
+	VFMSUB231PD Y9, Y10, Y8
+	VMOVAPD     Y3, Y12
 	VFMADD231PD Y11, Y7, Y12
+	VSUBPD      Y3, Y12, Y3
+	VFMSUB231PD Y11, Y7, Y3
+	VADDPD      Y8, Y3, Y3
+	VPADDQ      Y13, Y12, Y7
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      704(CX), Y1, Y3
+	VPADDQ      Y1, Y1, Y8
+	VPADDQ      Y3, Y8, Y3
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y3, Y1, Y1
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y15, Y4, Y3
+	VSUBPD      Y14, Y3, Y8
+	VFMSUB231PD Y15, Y4, Y8
+	VMOVAPD     Y3, Y12
+	VFMADD231PD Y9, Y5, Y12
+	VSUBPD      Y3, Y12, Y3
+	VFMSUB231PD Y9, Y5, Y3
+	VADDPD      Y8, Y3, Y3
+	VPADDQ      Y7, Y3, Y3
+	VMOVAPD     Y2, Y7
+	VFMADD231PD Y11, Y10, Y7
+	VSUBPD      Y14, Y7, Y8
+	VFMSUB231PD Y11, Y10, Y8
+	VPADDQ      Y12, Y7, Y7
+	VPADDQ      Y3, Y8, Y3
+	VPADDQ      672(CX), Y3, Y8
+	VPADDQ      Y3, Y3, Y10
+	VPADDQ      Y8, Y10, Y8
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y8, Y3, Y3
+	VMOVAPD     Y2, Y8
+	VFMADD231PD Y9, Y4, Y8
+	VSUBPD      Y14, Y8, Y10
+	VFMSUB231PD Y9, Y4, Y10
+	VMOVAPD     Y8, Y12
+	VFMADD231PD Y11, Y5, Y12
 	VSUBPD      Y8, Y12, Y8
-	VFMSUB231PD Y11, Y7, Y8
+	VFMSUB231PD Y11, Y5, Y8
 	VADDPD      Y10, Y8, Y8
-	VPADDQ      Y6, Y8, Y6
-	VPADDQ      640(CX), Y6, Y7
-	VPADDQ      Y6, Y6, Y8
+	VPADDQ      Y7, Y8, Y5
+	VPADDQ      640(CX), Y5, Y7
+	VPADDQ      Y5, Y5, Y8
 	VPADDQ      Y7, Y8, Y7
-	VPSLLQ      $0x04, Y6, Y6
-	VPADDQ      Y7, Y6, Y6
-	VMOVAPD     Y9, Y7
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y7, Y5, Y5
+	VMOVAPD     Y2, Y7
 	VFMADD231PD Y11, Y4, Y7
-	VSUBPD      Y15, Y7, Y8
+	VSUBPD      Y14, Y7, Y8
 	VFMSUB231PD Y11, Y4, Y8
 	VPADDQ      Y12, Y8, Y4
-	VPADDQ      Y5, Y4, Y5
+	VPADDQ      Y6, Y4, Y6
 	VPADDQ      Y4, Y4, Y8
-	VPADDQ      Y5, Y8, Y5
+	VPADDQ      Y6, Y8, Y6
 	VPSLLQ      $0x04, Y4, Y4
-	VPADDQ      Y5, Y4, Y4
+	VPADDQ      Y6, Y4, Y4
 	VPADDQ      Y0, Y7, Y0
-	VPADDQ      Y7, Y7, Y5
-	VPADDQ      Y0, Y5, Y0
-	VPSLLQ      $0x04, Y7, Y5
-	VPADDQ      Y0, Y5, Y0
-	VMOVAPD     Y9, Y5
+	VPADDQ      Y7, Y7, Y6
+	VPADDQ      Y0, Y6, Y0
+	VPSLLQ      $0x04, Y7, Y6
+	VPADDQ      Y0, Y6, Y0
+	VMOVAPD     Y2, Y6
 	VMOVDQU     448(CX), Y7
 	VMOVDQU     128(CX), Y8
-	VFMADD231PD Y7, Y8, Y5
-	VSUBPD      Y15, Y5, Y10
+	VFMADD231PD Y7, Y8, Y6
+	VSUBPD      Y14, Y6, Y10
 	VFMSUB231PD Y7, Y8, Y10
-	VMOVAPD     Y9, Y12
+	VMOVAPD     Y2, Y12
 	VMOVDQU     96(CX), Y13
 	VFMADD231PD Y13, Y7, Y12
-	VSUBPD      Y15, Y12, Y11
+	VSUBPD      Y14, Y12, Y11
 	VFMSUB231PD Y7, Y13, Y11
-	VMOVAPD     Y12, Y3
-	VMOVDQU     352(CX), Y14
-	VFMADD231PD Y14, Y8, Y3
-	VSUBPD      Y12, Y3, Y12
-	VFMSUB231PD Y14, Y8, Y12
+	VMOVAPD     Y12, Y9
+	VMOVDQU     352(CX), Y15
+	VFMADD231PD Y15, Y8, Y9
+	VSUBPD      Y12, Y9, Y12
+	VFMSUB231PD Y15, Y8, Y12
 	VADDPD      Y11, Y12, Y12
-	VPADDQ      Y5, Y12, Y5
-	VMOVAPD     Y9, Y11
+	VPADDQ      Y6, Y12, Y6
+	VMOVAPD     Y2, Y11
 	VMOVDQU     64(CX), Y12
 	VFMADD231PD Y12, Y7, Y11
 	VMOVDQU     Y0, 192(CX)
-	VSUBPD      Y15, Y11, Y0
+	VSUBPD      Y14, Y11, Y0
 	VFMSUB231PD Y7, Y12, Y0
 	VMOVDQU     Y4, 256(CX)
 	VMOVAPD     Y11, Y4
-	VFMADD231PD Y14, Y13, Y4
+	VFMADD231PD Y15, Y13, Y4
 	VSUBPD      Y11, Y4, Y11
-	VFMSUB231PD Y14, Y13, Y11
+	VFMSUB231PD Y15, Y13, Y11
 	VADDPD      Y0, Y11, Y11
-	VPADDQ      Y3, Y11, Y0
-	VMOVAPD     Y9, Y3
+	VPADDQ      Y9, Y11, Y0
+	VMOVAPD     Y2, Y9
 	VMOVDQU     288(CX), Y11
-	VFMADD231PD Y11, Y8, Y3
-	VMOVDQU     Y6, 320(CX)
-	VSUBPD      Y15, Y3, Y6
-	VFMSUB231PD Y11, Y8, Y6
-	VPADDQ      Y4, Y3, Y3
-	VPADDQ      Y0, Y6, Y0
-	VMOVAPD     Y9, Y4
-	VMOVDQU     32(CX), Y6
-	VFMADD231PD Y6, Y7, Y4
-	VMOVDQU     Y2, 384(CX)
-	VSUBPD      Y15, Y4, Y2
-	VFMSUB231PD Y7, Y6, Y2
+	VFMADD231PD Y11, Y8, Y9
+	VMOVDQU     Y5, 320(CX)
+	VSUBPD      Y14, Y9, Y5
+	VFMSUB231PD Y11, Y8, Y5
+	VPADDQ      Y4, Y9, Y4
+	VPADDQ      Y0, Y5, Y0
+	VMOVAPD     Y2, Y5
+	VMOVDQU     32(CX), Y9
+	VFMADD231PD Y9, Y7, Y5
+	VMOVDQU     Y3, 384(CX)
+	VSUBPD      Y14, Y5, Y3
+	VFMSUB231PD Y7, Y9, Y3
 	VMOVDQU     Y1, 416(CX)
-	VMOVAPD     Y4, Y1
-	VFMADD231PD Y14, Y12, Y1
-	VSUBPD      Y4, Y1, Y4
-	VFMSUB231PD Y14, Y12, Y4
-	VADDPD      Y2, Y4, Y4
-	VPADDQ      Y3, Y4, Y2
-	VMOVAPD     Y9, Y3
-	VFMADD231PD Y11, Y13, Y3
-	VSUBPD      Y15, Y3, Y4
-	VFMSUB231PD Y11, Y13, Y4
+	VMOVAPD     Y5, Y1
+	VFMADD231PD Y15, Y12, Y1
+	VSUBPD      Y5, Y1, Y5
+	VFMSUB231PD Y15, Y12, Y5
+	VADDPD      Y3, Y5, Y5
+	VPADDQ      Y4, Y5, Y3
+	VMOVAPD     Y2, Y4
+	VFMADD231PD Y11, Y13, Y4
+	VSUBPD      Y14, Y4, Y5
+	VFMSUB231PD Y11, Y13, Y5
 	VMOVDQU     Y0, 640(CX)
-	VMOVAPD     Y3, Y0
-	VMOVDQU     Y5, 672(CX)
-	VMOVDQU     224(CX), Y5
-	VFMADD231PD Y5, Y8, Y0
-	VSUBPD      Y3, Y0, Y3
-	VFMSUB231PD Y5, Y8, Y3
-	VADDPD      Y4, Y3, Y3
+	VMOVAPD     Y4, Y0
+	VMOVDQU     Y6, 672(CX)
+	VMOVDQU     224(CX), Y6
+	VFMADD231PD Y6, Y8, Y0
+	VSUBPD      Y4, Y0, Y4
+	VFMSUB231PD Y6, Y8, Y4
+	VADDPD      Y5, Y4, Y4
 	VPADDQ      Y1, Y0, Y0
-	VPADDQ      Y2, Y3, Y1
-	VMOVAPD     Y9, Y2
-	VMOVDQU     (CX), Y3
-	VFMADD231PD Y3, Y7, Y2
-	VSUBPD      Y15, Y2, Y4
-	VFMSUB231PD Y7, Y3, Y4
-	VMOVAPD     Y2, Y7
-	VFMADD231PD Y14, Y6, Y7
-	VSUBPD      Y2, Y7, Y2
-	VFMSUB231PD Y14, Y6, Y2
-	VADDPD      Y4, Y2, Y2
-	VPADDQ      Y0, Y2, Y0
-	VMOVAPD     Y9, Y2
-	VFMADD231PD Y11, Y12, Y2
-	VSUBPD      Y15, Y2, Y4
-	VFMSUB231PD Y11, Y12, Y4
+	VPADDQ      Y3, Y4, Y1
+	VMOVAPD     Y2, Y3
+	VMOVDQU     (CX), Y4
+	VFMADD231PD Y4, Y7, Y3
+	VSUBPD      Y14, Y3, Y5
+	VFMSUB231PD Y7, Y4, Y5
+	VMOVAPD     Y3, Y7
+	VFMADD231PD Y15, Y9, Y7
+	VSUBPD      Y3, Y7, Y3
+	VFMSUB231PD Y15, Y9, Y3
+	VADDPD      Y5, Y3, Y3
+	VPADDQ      Y0, Y3, Y0
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y11, Y12, Y3
+	VSUBPD      Y14, Y3, Y5
+	VFMSUB231PD Y11, Y12, Y5
 	VMOVDQU     Y1, 448(CX)
-	VMOVAPD     Y2, Y1
-	VFMADD231PD Y5, Y13, Y1
-	VSUBPD      Y2, Y1, Y2
-	VFMSUB231PD Y5, Y13, Y2
-	VADDPD      Y4, Y2, Y2
+	VMOVAPD     Y3, Y1
+	VFMADD231PD Y6, Y13, Y1
+	VSUBPD      Y3, Y1, Y3
+	VFMSUB231PD Y6, Y13, Y3
+	VADDPD      Y5, Y3, Y3
 	VPADDQ      Y7, Y1, Y1
-	VPADDQ      Y0, Y2, Y0
-	VMOVAPD     Y9, Y2
-	VMOVDQU     160(CX), Y4
-	VFMADD231PD Y4, Y8, Y2
-	VSUBPD      Y15, Y2, Y7
-	VFMSUB231PD Y4, Y8, Y7
-	VPADDQ      Y1, Y2, Y1
+	VPADDQ      Y0, Y3, Y0
+	VMOVAPD     Y2, Y3
+	VMOVDQU     160(CX), Y5
+	VFMADD231PD Y5, Y8, Y3
+	VSUBPD      Y14, Y3, Y7
+	VFMSUB231PD Y5, Y8, Y7
+	VPADDQ      Y1, Y3, Y1
 	VPADDQ      Y0, Y7, Y0
-	VMOVAPD     Y9, Y2
-	VFMADD231PD Y14, Y3, Y2
-	VSUBPD      Y15, Y2, Y7
-	VFMSUB231PD Y14, Y3, Y7
-	VMOVAPD     Y2, Y14
-	VFMADD231PD Y11, Y6, Y14
-	VSUBPD      Y2, Y14, Y2
-	VFMSUB231PD Y11, Y6, Y2
-	VADDPD      Y7, Y2, Y2
-	VPADDQ      Y1, Y2, Y1
-	VMOVAPD     Y9, Y2
-	VFMADD231PD Y5, Y12, Y2
-	VSUBPD      Y15, Y2, Y7
-	VFMSUB231PD Y5, Y12, Y7
-	VMOVAPD     Y2, Y8
-	VFMADD231PD Y4, Y13, Y8
-	VSUBPD      Y2, Y8, Y2
-	VFMSUB231PD Y4, Y13, Y2
-	VADDPD      Y7, Y2, Y2
-	VPADDQ      Y14, Y8, Y7
-	VPADDQ      Y1, Y2, Y1
-	VPADDQ      Y10, Y1, Y2
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y15, Y4, Y3
+	VSUBPD      Y14, Y3, Y7
+	VFMSUB231PD Y15, Y4, Y7
+	VMOVAPD     Y3, Y15
+	VFMADD231PD Y11, Y9, Y15
+	VSUBPD      Y3, Y15, Y3
+	VFMSUB231PD Y11, Y9, Y3
+	VADDPD      Y7, Y3, Y3
+	VPADDQ      Y1, Y3, Y1
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y6, Y12, Y3
+	VSUBPD      Y14, Y3, Y7
+	VFMSUB231PD Y6, Y12, Y7
+	VMOVAPD     Y3, Y8
+	VFMADD231PD Y5, Y13, Y8
+	VSUBPD      Y3, Y8, Y3
+	VFMSUB231PD Y5, Y13, Y3
+	VADDPD      Y7, Y3, Y3
+	VPADDQ      Y15, Y8, Y7
+	VPADDQ      Y1, Y3, Y1
+	VPADDQ      Y10, Y1, Y3
 	VPADDQ      Y1, Y1, Y8
-	VPADDQ      Y2, Y8, Y2
+	VPADDQ      Y3, Y8, Y3
 	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	VMOVAPD     Y9, Y2
-	VFMADD231PD Y11, Y3, Y2
-	VSUBPD      Y15, Y2, Y8
-	VFMSUB231PD Y11, Y3, Y8
-	VMOVAPD     Y2, Y10
-	VFMADD231PD Y5, Y6, Y10
-	VSUBPD      Y2, Y10, Y2
-	VFMSUB231PD Y5, Y6, Y2
-	VADDPD      Y8, Y2, Y2
-	VPADDQ      Y7, Y2, Y2
-	VMOVAPD     Y9, Y7
-	VFMADD231PD Y4, Y12, Y7
-	VSUBPD      Y15, Y7, Y8
-	VFMSUB231PD Y4, Y12, Y8
+	VPADDQ      Y3, Y1, Y1
+	VMOVAPD     Y2, Y3
+	VFMADD231PD Y11, Y4, Y3
+	VSUBPD      Y14, Y3, Y8
+	VFMSUB231PD Y11, Y4, Y8
+	VMOVAPD     Y3, Y10
+	VFMADD231PD Y6, Y9, Y10
+	VSUBPD      Y3, Y10, Y3
+	VFMSUB231PD Y6, Y9, Y3
+	VADDPD      Y8, Y3, Y3
+	VPADDQ      Y7, Y3, Y3
+	VMOVAPD     Y2, Y7
+	VFMADD231PD Y5, Y12, Y7
+	VSUBPD      Y14, Y7, Y8
+	VFMSUB231PD Y5, Y12, Y8
 	VPADDQ      Y10, Y7, Y7
-	VPADDQ      Y2, Y8, Y2
-	VPADDQ      672(CX), Y2, Y8
-	VPADDQ      Y2, Y2, Y10
+	VPADDQ      Y3, Y8, Y3
+	VPADDQ      672(CX), Y3, Y8
+	VPADDQ      Y3, Y3, Y10
 	VPADDQ      Y8, Y10, Y8
-	VPSLLQ      $0x04, Y2, Y2
-	VPADDQ      Y8, Y2, Y2
-	VMOVAPD     Y9, Y8
-	VFMADD231PD Y5, Y3, Y8
-	VSUBPD      Y15, Y8, Y10
-	VFMSUB231PD Y5, Y3, Y10
-	VMOVAPD     Y8, Y5
-	VFMADD231PD Y4, Y6, Y5
-	VSUBPD      Y8, Y5, Y8
-	VFMSUB231PD Y4, Y6, Y8
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y8, Y3, Y3
+	VMOVAPD     Y2, Y8
+	VFMADD231PD Y6, Y4, Y8
+	VSUBPD      Y14, Y8, Y10
+	VFMSUB231PD Y6, Y4, Y10
+	VMOVAPD     Y8, Y6
+	VFMADD231PD Y5, Y9, Y6
+	VSUBPD      Y8, Y6, Y8
+	VFMSUB231PD Y5, Y9, Y8
 	VADDPD      Y10, Y8, Y8
 	VPADDQ      Y7, Y8, Y7
 	VPADDQ      640(CX), Y7, Y8
@@ -2845,85 +3129,85 @@ loop9:
 	VPADDQ      Y8, Y10, Y8
 	VPSLLQ      $0x04, Y7, Y7
 	VPADDQ      Y8, Y7, Y7
-	VMOVAPD     Y9, Y8
-	VFMADD231PD Y4, Y3, Y8
-	VSUBPD      Y15, Y8, Y10
-	VFMSUB231PD Y4, Y3, Y10
-	VPADDQ      Y5, Y10, Y4
-	VPADDQ      448(CX), Y4, Y5
-	VPADDQ      Y4, Y4, Y10
-	VPADDQ      Y5, Y10, Y5
-	VPSLLQ      $0x04, Y4, Y4
-	VPADDQ      Y5, Y4, Y4
+	VMOVAPD     Y2, Y8
+	VFMADD231PD Y5, Y4, Y8
+	VSUBPD      Y14, Y8, Y10
+	VFMSUB231PD Y5, Y4, Y10
+	VPADDQ      Y6, Y10, Y5
+	VPADDQ      448(CX), Y5, Y6
+	VPADDQ      Y5, Y5, Y10
+	VPADDQ      Y6, Y10, Y6
+	VPSLLQ      $0x04, Y5, Y5
+	VPADDQ      Y6, Y5, Y5
 	VPADDQ      Y0, Y8, Y0
-	VPADDQ      Y8, Y8, Y5
-	VPADDQ      Y0, Y5, Y0
-	VPSLLQ      $0x04, Y8, Y5
-	VPADDQ      Y0, Y5, Y0
-	VMOVDQU     416(CX), Y5
-	VPSUBQ      Y1, Y5, Y8
+	VPADDQ      Y8, Y8, Y6
+	VPADDQ      Y0, Y6, Y0
+	VPSLLQ      $0x04, Y8, Y6
+	VPADDQ      Y0, Y6, Y0
+	VMOVDQU     416(CX), Y6
+	VPSUBQ      Y1, Y6, Y8
 	VMOVDQU     384(CX), Y10
-	VPSUBQ      Y2, Y10, Y11
-	VMOVDQU     320(CX), Y14
-	VPSUBQ      Y7, Y14, Y3
-	VMOVDQU     256(CX), Y6
-	VPSUBQ      Y4, Y6, Y12
+	VPSUBQ      Y3, Y10, Y11
+	VMOVDQU     320(CX), Y15
+	VPSUBQ      Y7, Y15, Y4
+	VMOVDQU     256(CX), Y9
+	VPSUBQ      Y5, Y9, Y12
 	VMOVDQU     192(CX), Y13
-	VPSUBQ      Y0, Y13, Y15
+	VPSUBQ      Y0, Y13, Y14
 	VPADDQ      constant3fffffffffff680<>+0(SB), Y8, Y8
-	VMOVDQU     constant3ffffffffffff80<>+0(SB), Y9
-	VPADDQ      Y9, Y11, Y11
-	VPADDQ      Y9, Y3, Y3
-	VPADDQ      Y9, Y12, Y12
-	VPADDQ      Y9, Y15, Y9
-	VMOVDQU     constant7ffffffffffff<>+0(SB), Y15
+	VMOVDQU     constant3ffffffffffff80<>+0(SB), Y2
+	VPADDQ      Y2, Y11, Y11
+	VPADDQ      Y2, Y4, Y4
+	VPADDQ      Y2, Y12, Y12
+	VPADDQ      Y2, Y14, Y2
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y14
 	VMOVDQU     Y0, 160(CX)
-	VPAND       Y15, Y8, Y0
-	VPSRLQ      $0x33, Y9, Y13
+	VPAND       Y14, Y8, Y0
+	VPSRLQ      $0x33, Y2, Y13
 	VPMULUDQ    constant13<>+0(SB), Y13, Y13
 	VPADDQ      Y0, Y13, Y0
-	VPAND       Y11, Y15, Y13
+	VPAND       Y11, Y14, Y13
 	VPSRLQ      $0x33, Y8, Y8
 	VPADDQ      Y13, Y8, Y8
-	VPAND       Y3, Y15, Y13
+	VPAND       Y4, Y14, Y13
 	VPSRLQ      $0x33, Y11, Y11
 	VPADDQ      Y13, Y11, Y11
-	VPAND       Y12, Y15, Y13
-	VPSRLQ      $0x33, Y3, Y3
-	VPADDQ      Y13, Y3, Y3
-	VPAND       Y9, Y15, Y9
+	VPAND       Y12, Y14, Y13
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y13, Y4, Y4
+	VPAND       Y2, Y14, Y2
 	VPSRLQ      $0x33, Y12, Y12
-	VPADDQ      Y9, Y12, Y9
+	VPADDQ      Y2, Y12, Y2
 	VMOVDQU     Y0, (AX)
 	VMOVDQU     Y8, 64(AX)
 	VMOVDQU     Y11, 128(AX)
-	VMOVDQU     Y3, 192(AX)
-	VMOVDQU     Y9, 256(AX)
-	VPADDQ      Y5, Y1, Y0
-	VPADDQ      Y10, Y2, Y1
-	VPADDQ      Y14, Y7, Y2
-	VPADDQ      Y6, Y4, Y3
+	VMOVDQU     Y4, 192(AX)
+	VMOVDQU     Y2, 256(AX)
+	VPADDQ      Y6, Y1, Y0
+	VPADDQ      Y10, Y3, Y1
+	VPADDQ      Y15, Y7, Y2
+	VPADDQ      Y9, Y5, Y3
 	VMOVDQU     160(CX), Y4
 	VPADDQ      192(CX), Y4, Y4
-	VPADDQ      constant2e8ffffffffffeaa<>+0(SB), Y0, Y0
-	VPADDQ      constant144fffffffffff82<>+0(SB), Y1, Y1
-	VPADDQ      constant875fffffffffff9e<>+0(SB), Y2, Y2
-	VPADDQ      constant6d1fffffffffffb8<>+0(SB), Y3, Y3
-	VPADDQ      constante02fffffffffffd4<>+0(SB), Y4, Y4
-	VPAND       Y0, Y15, Y5
+	VPADDQ      constantf68ffffffffffeaa<>+0(SB), Y0, Y0
+	VPADDQ      constantf6cfffffffffff82<>+0(SB), Y1, Y1
+	VPADDQ      constant845fffffffffff9e<>+0(SB), Y2, Y2
+	VPADDQ      constant849fffffffffffb8<>+0(SB), Y3, Y3
+	VPADDQ      constant122fffffffffffd4<>+0(SB), Y4, Y4
+	VPAND       Y0, Y14, Y5
 	VPSRLQ      $0x33, Y4, Y6
 	VPMULUDQ    constant13<>+0(SB), Y6, Y6
 	VPADDQ      Y5, Y6, Y5
-	VPAND       Y1, Y15, Y6
+	VPAND       Y1, Y14, Y6
 	VPSRLQ      $0x33, Y0, Y0
 	VPADDQ      Y6, Y0, Y0
-	VPAND       Y2, Y15, Y6
+	VPAND       Y2, Y14, Y6
 	VPSRLQ      $0x33, Y1, Y1
 	VPADDQ      Y6, Y1, Y1
-	VPAND       Y3, Y15, Y6
+	VPAND       Y3, Y14, Y6
 	VPSRLQ      $0x33, Y2, Y2
 	VPADDQ      Y6, Y2, Y2
-	VPAND       Y4, Y15, Y4
+	VPAND       Y4, Y14, Y4
 	VPSRLQ      $0x33, Y3, Y3
 	VPADDQ      Y4, Y3, Y3
 	VMOVDQU     Y5, 320(AX)
@@ -2931,12 +3215,12 @@ loop9:
 	VMOVDQU     Y1, 448(AX)
 	VMOVDQU     Y2, 512(AX)
 	VMOVDQU     Y3, 576(AX)
-	VMOVDQU     constant4668000000000000<>+0(SB), Y0
+	VMOVDQU     constant4008000000000000<>+0(SB), Y0
 	VMOVAPD     Y0, Y1
 	VMOVDQU     608(CX), Y2
 	VMOVDQU     128(CX), Y3
 	VFMADD231PD Y2, Y3, Y1
-	VMOVDQU     constant4668000000000003<>+0(SB), Y4
+	VMOVDQU     constant4008000000000003<>+0(SB), Y4
 	VSUBPD      Y4, Y1, Y5
 	VFMSUB231PD Y2, Y3, Y5
 	VMOVAPD     Y0, Y6
@@ -2972,18 +3256,18 @@ loop9:
 	VMOVAPD     Y0, Y12
 	VMOVDQU     32(CX), Y13
 	VFMADD231PD Y13, Y2, Y12
-	VSUBPD      Y4, Y12, Y14
-	VFMSUB231PD Y2, Y13, Y14
-	VMOVAPD     Y12, Y15
-	VFMADD231PD Y10, Y8, Y15
-	VSUBPD      Y12, Y15, Y12
+	VSUBPD      Y4, Y12, Y15
+	VFMSUB231PD Y2, Y13, Y15
+	VMOVAPD     Y12, Y14
+	VFMADD231PD Y10, Y8, Y14
+	VSUBPD      Y12, Y14, Y12
 	VFMSUB231PD Y10, Y8, Y12
-	VADDPD      Y14, Y12, Y12
+	VADDPD      Y15, Y12, Y12
 	VPADDQ      Y9, Y12, Y9
 	VMOVAPD     Y0, Y12
 	VFMADD231PD Y11, Y7, Y12
-	VSUBPD      Y4, Y12, Y14
-	VFMSUB231PD Y11, Y7, Y14
+	VSUBPD      Y4, Y12, Y15
+	VFMSUB231PD Y11, Y7, Y15
 	VMOVDQU     Y6, 160(CX)
 	VMOVAPD     Y12, Y6
 	VMOVDQU     Y1, 192(CX)
@@ -2991,8 +3275,8 @@ loop9:
 	VFMADD231PD Y1, Y3, Y6
 	VSUBPD      Y12, Y6, Y12
 	VFMSUB231PD Y1, Y3, Y12
-	VADDPD      Y14, Y12, Y12
-	VPADDQ      Y15, Y6, Y6
+	VADDPD      Y15, Y12, Y12
+	VPADDQ      Y14, Y6, Y6
 	VPADDQ      Y9, Y12, Y9
 	VMOVAPD     Y0, Y12
 	VMOVDQU     (CX), Y14
@@ -3101,11 +3385,11 @@ loop9:
 	VPADDQ      Y3, Y4, Y3
 	VPSLLQ      $0x04, Y0, Y0
 	VPADDQ      Y3, Y0, Y0
-	VPADDQ      constant1747ffffffffff55<>+0(SB), Y2, Y2
-	VPADDQ      constanta27ffffffffffc1<>+0(SB), Y5, Y3
-	VPADDQ      constantc3afffffffffffcf<>+0(SB), Y6, Y4
-	VPADDQ      constantb68fffffffffffdc<>+0(SB), Y1, Y1
-	VPADDQ      constant7017ffffffffffea<>+0(SB), Y0, Y0
+	VPADDQ      constant7b47ffffffffff55<>+0(SB), Y2, Y2
+	VPADDQ      constantfb67ffffffffffc1<>+0(SB), Y5, Y3
+	VPADDQ      constant422fffffffffffcf<>+0(SB), Y6, Y4
+	VPADDQ      constantc24fffffffffffdc<>+0(SB), Y1, Y1
+	VPADDQ      constant917ffffffffffea<>+0(SB), Y0, Y0
 	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
 	VPAND       Y5, Y2, Y6
 	VPSRLQ      $0x33, Y0, Y7
@@ -3131,171 +3415,171 @@ loop9:
 	ADDQ        $0x20, AX
 	ADDQ        $0x20, DX
 	SUBQ        $0x04, SI
-	JGT         loop9
+	JGT         loop11
 	VZEROUPPER
 	RET
 
-DATA constantabc3ffffffffffc7<>+0(SB)/8, $0xabc3ffffffffffc7
-DATA constantabc3ffffffffffc7<>+8(SB)/8, $0xabc3ffffffffffc7
-DATA constantabc3ffffffffffc7<>+16(SB)/8, $0xabc3ffffffffffc7
-DATA constantabc3ffffffffffc7<>+24(SB)/8, $0xabc3ffffffffffc7
-GLOBL constantabc3ffffffffffc7<>(SB), RODATA|NOPTR, $32
+DATA constant3443ffffffffffc7<>+0(SB)/8, $0x3443ffffffffffc7
+DATA constant3443ffffffffffc7<>+8(SB)/8, $0x3443ffffffffffc7
+DATA constant3443ffffffffffc7<>+16(SB)/8, $0x3443ffffffffffc7
+DATA constant3443ffffffffffc7<>+24(SB)/8, $0x3443ffffffffffc7
+GLOBL constant3443ffffffffffc7<>(SB), RODATA|NOPTR, $32
 
-DATA constant582bffffffffffd9<>+0(SB)/8, $0x582bffffffffffd9
-DATA constant582bffffffffffd9<>+8(SB)/8, $0x582bffffffffffd9
-DATA constant582bffffffffffd9<>+16(SB)/8, $0x582bffffffffffd9
-DATA constant582bffffffffffd9<>+24(SB)/8, $0x582bffffffffffd9
-GLOBL constant582bffffffffffd9<>(SB), RODATA|NOPTR, $32
+DATA constantfb2bffffffffffd9<>+0(SB)/8, $0xfb2bffffffffffd9
+DATA constantfb2bffffffffffd9<>+8(SB)/8, $0xfb2bffffffffffd9
+DATA constantfb2bffffffffffd9<>+16(SB)/8, $0xfb2bffffffffffd9
+DATA constantfb2bffffffffffd9<>+24(SB)/8, $0xfb2bffffffffffd9
+GLOBL constantfb2bffffffffffd9<>(SB), RODATA|NOPTR, $32
 
-DATA constant493ffffffffffe2<>+0(SB)/8, $0x0493ffffffffffe2
-DATA constant493ffffffffffe2<>+8(SB)/8, $0x0493ffffffffffe2
-DATA constant493ffffffffffe2<>+16(SB)/8, $0x0493ffffffffffe2
-DATA constant493ffffffffffe2<>+24(SB)/8, $0x0493ffffffffffe2
-GLOBL constant493ffffffffffe2<>(SB), RODATA|NOPTR, $32
+DATA constantc213ffffffffffe2<>+0(SB)/8, $0xc213ffffffffffe2
+DATA constantc213ffffffffffe2<>+8(SB)/8, $0xc213ffffffffffe2
+DATA constantc213ffffffffffe2<>+16(SB)/8, $0xc213ffffffffffe2
+DATA constantc213ffffffffffe2<>+24(SB)/8, $0xc213ffffffffffe2
+GLOBL constantc213ffffffffffe2<>(SB), RODATA|NOPTR, $32
 
-DATA constantb0fbffffffffffeb<>+0(SB)/8, $0xb0fbffffffffffeb
-DATA constantb0fbffffffffffeb<>+8(SB)/8, $0xb0fbffffffffffeb
-DATA constantb0fbffffffffffeb<>+16(SB)/8, $0xb0fbffffffffffeb
-DATA constantb0fbffffffffffeb<>+24(SB)/8, $0xb0fbffffffffffeb
-GLOBL constantb0fbffffffffffeb<>(SB), RODATA|NOPTR, $32
+DATA constant88fbffffffffffeb<>+0(SB)/8, $0x88fbffffffffffeb
+DATA constant88fbffffffffffeb<>+8(SB)/8, $0x88fbffffffffffeb
+DATA constant88fbffffffffffeb<>+16(SB)/8, $0x88fbffffffffffeb
+DATA constant88fbffffffffffeb<>+24(SB)/8, $0x88fbffffffffffeb
+GLOBL constant88fbffffffffffeb<>(SB), RODATA|NOPTR, $32
 
-DATA constant5d63fffffffffff4<>+0(SB)/8, $0x5d63fffffffffff4
-DATA constant5d63fffffffffff4<>+8(SB)/8, $0x5d63fffffffffff4
-DATA constant5d63fffffffffff4<>+16(SB)/8, $0x5d63fffffffffff4
-DATA constant5d63fffffffffff4<>+24(SB)/8, $0x5d63fffffffffff4
-GLOBL constant5d63fffffffffff4<>(SB), RODATA|NOPTR, $32
+DATA constant4fe3fffffffffff4<>+0(SB)/8, $0x4fe3fffffffffff4
+DATA constant4fe3fffffffffff4<>+8(SB)/8, $0x4fe3fffffffffff4
+DATA constant4fe3fffffffffff4<>+16(SB)/8, $0x4fe3fffffffffff4
+DATA constant4fe3fffffffffff4<>+24(SB)/8, $0x4fe3fffffffffff4
+GLOBL constant4fe3fffffffffff4<>(SB), RODATA|NOPTR, $32
 
-DATA constant803ffffffffed00<>+0(SB)/8, $0x0803ffffffffed00
-DATA constant803ffffffffed00<>+8(SB)/8, $0x0803ffffffffed00
-DATA constant803ffffffffed00<>+16(SB)/8, $0x0803ffffffffed00
-DATA constant803ffffffffed00<>+24(SB)/8, $0x0803ffffffffed00
-GLOBL constant803ffffffffed00<>(SB), RODATA|NOPTR, $32
+DATA constant4803ffffffffed00<>+0(SB)/8, $0x4803ffffffffed00
+DATA constant4803ffffffffed00<>+8(SB)/8, $0x4803ffffffffed00
+DATA constant4803ffffffffed00<>+16(SB)/8, $0x4803ffffffffed00
+DATA constant4803ffffffffed00<>+24(SB)/8, $0x4803ffffffffed00
+GLOBL constant4803ffffffffed00<>(SB), RODATA|NOPTR, $32
 
-DATA constant803ffffffffff00<>+0(SB)/8, $0x0803ffffffffff00
-DATA constant803ffffffffff00<>+8(SB)/8, $0x0803ffffffffff00
-DATA constant803ffffffffff00<>+16(SB)/8, $0x0803ffffffffff00
-DATA constant803ffffffffff00<>+24(SB)/8, $0x0803ffffffffff00
-GLOBL constant803ffffffffff00<>(SB), RODATA|NOPTR, $32
+DATA constant4803ffffffffff00<>+0(SB)/8, $0x4803ffffffffff00
+DATA constant4803ffffffffff00<>+8(SB)/8, $0x4803ffffffffff00
+DATA constant4803ffffffffff00<>+16(SB)/8, $0x4803ffffffffff00
+DATA constant4803ffffffffff00<>+24(SB)/8, $0x4803ffffffffff00
+GLOBL constant4803ffffffffff00<>(SB), RODATA|NOPTR, $32
 
-DATA constant5783ffffffffff8e<>+0(SB)/8, $0x5783ffffffffff8e
-DATA constant5783ffffffffff8e<>+8(SB)/8, $0x5783ffffffffff8e
-DATA constant5783ffffffffff8e<>+16(SB)/8, $0x5783ffffffffff8e
-DATA constant5783ffffffffff8e<>+24(SB)/8, $0x5783ffffffffff8e
-GLOBL constant5783ffffffffff8e<>(SB), RODATA|NOPTR, $32
+DATA constant2883ffffffffff8e<>+0(SB)/8, $0x2883ffffffffff8e
+DATA constant2883ffffffffff8e<>+8(SB)/8, $0x2883ffffffffff8e
+DATA constant2883ffffffffff8e<>+16(SB)/8, $0x2883ffffffffff8e
+DATA constant2883ffffffffff8e<>+24(SB)/8, $0x2883ffffffffff8e
+GLOBL constant2883ffffffffff8e<>(SB), RODATA|NOPTR, $32
 
-DATA constantb053ffffffffffb2<>+0(SB)/8, $0xb053ffffffffffb2
-DATA constantb053ffffffffffb2<>+8(SB)/8, $0xb053ffffffffffb2
-DATA constantb053ffffffffffb2<>+16(SB)/8, $0xb053ffffffffffb2
-DATA constantb053ffffffffffb2<>+24(SB)/8, $0xb053ffffffffffb2
-GLOBL constantb053ffffffffffb2<>(SB), RODATA|NOPTR, $32
+DATA constantb653ffffffffffb2<>+0(SB)/8, $0xb653ffffffffffb2
+DATA constantb653ffffffffffb2<>+8(SB)/8, $0xb653ffffffffffb2
+DATA constantb653ffffffffffb2<>+16(SB)/8, $0xb653ffffffffffb2
+DATA constantb653ffffffffffb2<>+24(SB)/8, $0xb653ffffffffffb2
+GLOBL constantb653ffffffffffb2<>(SB), RODATA|NOPTR, $32
 
-DATA constant923ffffffffffc4<>+0(SB)/8, $0x0923ffffffffffc4
-DATA constant923ffffffffffc4<>+8(SB)/8, $0x0923ffffffffffc4
-DATA constant923ffffffffffc4<>+16(SB)/8, $0x0923ffffffffffc4
-DATA constant923ffffffffffc4<>+24(SB)/8, $0x0923ffffffffffc4
-GLOBL constant923ffffffffffc4<>(SB), RODATA|NOPTR, $32
+DATA constant4423ffffffffffc4<>+0(SB)/8, $0x4423ffffffffffc4
+DATA constant4423ffffffffffc4<>+8(SB)/8, $0x4423ffffffffffc4
+DATA constant4423ffffffffffc4<>+16(SB)/8, $0x4423ffffffffffc4
+DATA constant4423ffffffffffc4<>+24(SB)/8, $0x4423ffffffffffc4
+GLOBL constant4423ffffffffffc4<>(SB), RODATA|NOPTR, $32
 
-DATA constant61f3ffffffffffd6<>+0(SB)/8, $0x61f3ffffffffffd6
-DATA constant61f3ffffffffffd6<>+8(SB)/8, $0x61f3ffffffffffd6
-DATA constant61f3ffffffffffd6<>+16(SB)/8, $0x61f3ffffffffffd6
-DATA constant61f3ffffffffffd6<>+24(SB)/8, $0x61f3ffffffffffd6
-GLOBL constant61f3ffffffffffd6<>(SB), RODATA|NOPTR, $32
+DATA constantd1f3ffffffffffd6<>+0(SB)/8, $0xd1f3ffffffffffd6
+DATA constantd1f3ffffffffffd6<>+8(SB)/8, $0xd1f3ffffffffffd6
+DATA constantd1f3ffffffffffd6<>+16(SB)/8, $0xd1f3ffffffffffd6
+DATA constantd1f3ffffffffffd6<>+24(SB)/8, $0xd1f3ffffffffffd6
+GLOBL constantd1f3ffffffffffd6<>(SB), RODATA|NOPTR, $32
 
-DATA constantbac3ffffffffffe8<>+0(SB)/8, $0xbac3ffffffffffe8
-DATA constantbac3ffffffffffe8<>+8(SB)/8, $0xbac3ffffffffffe8
-DATA constantbac3ffffffffffe8<>+16(SB)/8, $0xbac3ffffffffffe8
-DATA constantbac3ffffffffffe8<>+24(SB)/8, $0xbac3ffffffffffe8
-GLOBL constantbac3ffffffffffe8<>(SB), RODATA|NOPTR, $32
+DATA constant5fc3ffffffffffe8<>+0(SB)/8, $0x5fc3ffffffffffe8
+DATA constant5fc3ffffffffffe8<>+8(SB)/8, $0x5fc3ffffffffffe8
+DATA constant5fc3ffffffffffe8<>+16(SB)/8, $0x5fc3ffffffffffe8
+DATA constant5fc3ffffffffffe8<>+24(SB)/8, $0x5fc3ffffffffffe8
+GLOBL constant5fc3ffffffffffe8<>(SB), RODATA|NOPTR, $32
 
-DATA constantb53bffffffffedab<>+0(SB)/8, $0xb53bffffffffedab
-DATA constantb53bffffffffedab<>+8(SB)/8, $0xb53bffffffffedab
-DATA constantb53bffffffffedab<>+16(SB)/8, $0xb53bffffffffedab
-DATA constantb53bffffffffedab<>+24(SB)/8, $0xb53bffffffffedab
-GLOBL constantb53bffffffffedab<>(SB), RODATA|NOPTR, $32
+DATA constant3dbbffffffffedab<>+0(SB)/8, $0x3dbbffffffffedab
+DATA constant3dbbffffffffedab<>+8(SB)/8, $0x3dbbffffffffedab
+DATA constant3dbbffffffffedab<>+16(SB)/8, $0x3dbbffffffffedab
+DATA constant3dbbffffffffedab<>+24(SB)/8, $0x3dbbffffffffedab
+GLOBL constant3dbbffffffffedab<>(SB), RODATA|NOPTR, $32
 
-DATA constant615bffffffffff09<>+0(SB)/8, $0x615bffffffffff09
-DATA constant615bffffffffff09<>+8(SB)/8, $0x615bffffffffff09
-DATA constant615bffffffffff09<>+16(SB)/8, $0x615bffffffffff09
-DATA constant615bffffffffff09<>+24(SB)/8, $0x615bffffffffff09
-GLOBL constant615bffffffffff09<>(SB), RODATA|NOPTR, $32
+DATA constant45bffffffffff09<>+0(SB)/8, $0x045bffffffffff09
+DATA constant45bffffffffff09<>+8(SB)/8, $0x045bffffffffff09
+DATA constant45bffffffffff09<>+16(SB)/8, $0x045bffffffffff09
+DATA constant45bffffffffff09<>+24(SB)/8, $0x045bffffffffff09
+GLOBL constant45bffffffffff09<>(SB), RODATA|NOPTR, $32
 
-DATA constantd7bffffffffff09<>+0(SB)/8, $0x0d7bffffffffff09
-DATA constantd7bffffffffff09<>+8(SB)/8, $0x0d7bffffffffff09
-DATA constantd7bffffffffff09<>+16(SB)/8, $0x0d7bffffffffff09
-DATA constantd7bffffffffff09<>+24(SB)/8, $0x0d7bffffffffff09
-GLOBL constantd7bffffffffff09<>(SB), RODATA|NOPTR, $32
+DATA constantcafbffffffffff09<>+0(SB)/8, $0xcafbffffffffff09
+DATA constantcafbffffffffff09<>+8(SB)/8, $0xcafbffffffffff09
+DATA constantcafbffffffffff09<>+16(SB)/8, $0xcafbffffffffff09
+DATA constantcafbffffffffff09<>+24(SB)/8, $0xcafbffffffffff09
+GLOBL constantcafbffffffffff09<>(SB), RODATA|NOPTR, $32
 
-DATA constantb99bffffffffff09<>+0(SB)/8, $0xb99bffffffffff09
-DATA constantb99bffffffffff09<>+8(SB)/8, $0xb99bffffffffff09
-DATA constantb99bffffffffff09<>+16(SB)/8, $0xb99bffffffffff09
-DATA constantb99bffffffffff09<>+24(SB)/8, $0xb99bffffffffff09
-GLOBL constantb99bffffffffff09<>(SB), RODATA|NOPTR, $32
+DATA constant919bffffffffff09<>+0(SB)/8, $0x919bffffffffff09
+DATA constant919bffffffffff09<>+8(SB)/8, $0x919bffffffffff09
+DATA constant919bffffffffff09<>+16(SB)/8, $0x919bffffffffff09
+DATA constant919bffffffffff09<>+24(SB)/8, $0x919bffffffffff09
+GLOBL constant919bffffffffff09<>(SB), RODATA|NOPTR, $32
 
-DATA constant65bbffffffffff09<>+0(SB)/8, $0x65bbffffffffff09
-DATA constant65bbffffffffff09<>+8(SB)/8, $0x65bbffffffffff09
-DATA constant65bbffffffffff09<>+16(SB)/8, $0x65bbffffffffff09
-DATA constant65bbffffffffff09<>+24(SB)/8, $0x65bbffffffffff09
-GLOBL constant65bbffffffffff09<>(SB), RODATA|NOPTR, $32
+DATA constant583bffffffffff09<>+0(SB)/8, $0x583bffffffffff09
+DATA constant583bffffffffff09<>+8(SB)/8, $0x583bffffffffff09
+DATA constant583bffffffffff09<>+16(SB)/8, $0x583bffffffffff09
+DATA constant583bffffffffff09<>+24(SB)/8, $0x583bffffffffff09
+GLOBL constant583bffffffffff09<>(SB), RODATA|NOPTR, $32
 
-DATA constant1cbfffffffffe71<>+0(SB)/8, $0x01cbfffffffffe71
-DATA constant1cbfffffffffe71<>+8(SB)/8, $0x01cbfffffffffe71
-DATA constant1cbfffffffffe71<>+16(SB)/8, $0x01cbfffffffffe71
-DATA constant1cbfffffffffe71<>+24(SB)/8, $0x01cbfffffffffe71
-GLOBL constant1cbfffffffffe71<>(SB), RODATA|NOPTR, $32
+DATA constant1b4bfffffffffe71<>+0(SB)/8, $0x1b4bfffffffffe71
+DATA constant1b4bfffffffffe71<>+8(SB)/8, $0x1b4bfffffffffe71
+DATA constant1b4bfffffffffe71<>+16(SB)/8, $0x1b4bfffffffffe71
+DATA constant1b4bfffffffffe71<>+24(SB)/8, $0x1b4bfffffffffe71
+GLOBL constant1b4bfffffffffe71<>(SB), RODATA|NOPTR, $32
 
-DATA constant74bffffffffff5b<>+0(SB)/8, $0x074bffffffffff5b
-DATA constant74bffffffffff5b<>+8(SB)/8, $0x074bffffffffff5b
-DATA constant74bffffffffff5b<>+16(SB)/8, $0x074bffffffffff5b
-DATA constant74bffffffffff5b<>+24(SB)/8, $0x074bffffffffff5b
-GLOBL constant74bffffffffff5b<>(SB), RODATA|NOPTR, $32
+DATA constant704bffffffffff5b<>+0(SB)/8, $0x704bffffffffff5b
+DATA constant704bffffffffff5b<>+8(SB)/8, $0x704bffffffffff5b
+DATA constant704bffffffffff5b<>+16(SB)/8, $0x704bffffffffff5b
+DATA constant704bffffffffff5b<>+24(SB)/8, $0x704bffffffffff5b
+GLOBL constant704bffffffffff5b<>(SB), RODATA|NOPTR, $32
 
-DATA constantccbffffffffff7f<>+0(SB)/8, $0x0ccbffffffffff7f
-DATA constantccbffffffffff7f<>+8(SB)/8, $0x0ccbffffffffff7f
-DATA constantccbffffffffff7f<>+16(SB)/8, $0x0ccbffffffffff7f
-DATA constantccbffffffffff7f<>+24(SB)/8, $0x0ccbffffffffff7f
-GLOBL constantccbffffffffff7f<>(SB), RODATA|NOPTR, $32
+DATA constantc54bffffffffff7f<>+0(SB)/8, $0xc54bffffffffff7f
+DATA constantc54bffffffffff7f<>+8(SB)/8, $0xc54bffffffffff7f
+DATA constantc54bffffffffff7f<>+16(SB)/8, $0xc54bffffffffff7f
+DATA constantc54bffffffffff7f<>+24(SB)/8, $0xc54bffffffffff7f
+GLOBL constantc54bffffffffff7f<>(SB), RODATA|NOPTR, $32
 
-DATA constant124bffffffffffa3<>+0(SB)/8, $0x124bffffffffffa3
-DATA constant124bffffffffffa3<>+8(SB)/8, $0x124bffffffffffa3
-DATA constant124bffffffffffa3<>+16(SB)/8, $0x124bffffffffffa3
-DATA constant124bffffffffffa3<>+24(SB)/8, $0x124bffffffffffa3
-GLOBL constant124bffffffffffa3<>(SB), RODATA|NOPTR, $32
+DATA constant1a4bffffffffffa3<>+0(SB)/8, $0x1a4bffffffffffa3
+DATA constant1a4bffffffffffa3<>+8(SB)/8, $0x1a4bffffffffffa3
+DATA constant1a4bffffffffffa3<>+16(SB)/8, $0x1a4bffffffffffa3
+DATA constant1a4bffffffffffa3<>+24(SB)/8, $0x1a4bffffffffffa3
+GLOBL constant1a4bffffffffffa3<>(SB), RODATA|NOPTR, $32
 
-DATA constant17cbffffffffffc7<>+0(SB)/8, $0x17cbffffffffffc7
-DATA constant17cbffffffffffc7<>+8(SB)/8, $0x17cbffffffffffc7
-DATA constant17cbffffffffffc7<>+16(SB)/8, $0x17cbffffffffffc7
-DATA constant17cbffffffffffc7<>+24(SB)/8, $0x17cbffffffffffc7
-GLOBL constant17cbffffffffffc7<>(SB), RODATA|NOPTR, $32
+DATA constant6f4bffffffffffc7<>+0(SB)/8, $0x6f4bffffffffffc7
+DATA constant6f4bffffffffffc7<>+8(SB)/8, $0x6f4bffffffffffc7
+DATA constant6f4bffffffffffc7<>+16(SB)/8, $0x6f4bffffffffffc7
+DATA constant6f4bffffffffffc7<>+24(SB)/8, $0x6f4bffffffffffc7
+GLOBL constant6f4bffffffffffc7<>(SB), RODATA|NOPTR, $32
 
-DATA constant1747ffffffffff55<>+0(SB)/8, $0x1747ffffffffff55
-DATA constant1747ffffffffff55<>+8(SB)/8, $0x1747ffffffffff55
-DATA constant1747ffffffffff55<>+16(SB)/8, $0x1747ffffffffff55
-DATA constant1747ffffffffff55<>+24(SB)/8, $0x1747ffffffffff55
-GLOBL constant1747ffffffffff55<>(SB), RODATA|NOPTR, $32
+DATA constant7b47ffffffffff55<>+0(SB)/8, $0x7b47ffffffffff55
+DATA constant7b47ffffffffff55<>+8(SB)/8, $0x7b47ffffffffff55
+DATA constant7b47ffffffffff55<>+16(SB)/8, $0x7b47ffffffffff55
+DATA constant7b47ffffffffff55<>+24(SB)/8, $0x7b47ffffffffff55
+GLOBL constant7b47ffffffffff55<>(SB), RODATA|NOPTR, $32
 
-DATA constanta27ffffffffffc1<>+0(SB)/8, $0x0a27ffffffffffc1
-DATA constanta27ffffffffffc1<>+8(SB)/8, $0x0a27ffffffffffc1
-DATA constanta27ffffffffffc1<>+16(SB)/8, $0x0a27ffffffffffc1
-DATA constanta27ffffffffffc1<>+24(SB)/8, $0x0a27ffffffffffc1
-GLOBL constanta27ffffffffffc1<>(SB), RODATA|NOPTR, $32
+DATA constantfb67ffffffffffc1<>+0(SB)/8, $0xfb67ffffffffffc1
+DATA constantfb67ffffffffffc1<>+8(SB)/8, $0xfb67ffffffffffc1
+DATA constantfb67ffffffffffc1<>+16(SB)/8, $0xfb67ffffffffffc1
+DATA constantfb67ffffffffffc1<>+24(SB)/8, $0xfb67ffffffffffc1
+GLOBL constantfb67ffffffffffc1<>(SB), RODATA|NOPTR, $32
 
-DATA constantc3afffffffffffcf<>+0(SB)/8, $0xc3afffffffffffcf
-DATA constantc3afffffffffffcf<>+8(SB)/8, $0xc3afffffffffffcf
-DATA constantc3afffffffffffcf<>+16(SB)/8, $0xc3afffffffffffcf
-DATA constantc3afffffffffffcf<>+24(SB)/8, $0xc3afffffffffffcf
-GLOBL constantc3afffffffffffcf<>(SB), RODATA|NOPTR, $32
+DATA constant422fffffffffffcf<>+0(SB)/8, $0x422fffffffffffcf
+DATA constant422fffffffffffcf<>+8(SB)/8, $0x422fffffffffffcf
+DATA constant422fffffffffffcf<>+16(SB)/8, $0x422fffffffffffcf
+DATA constant422fffffffffffcf<>+24(SB)/8, $0x422fffffffffffcf
+GLOBL constant422fffffffffffcf<>(SB), RODATA|NOPTR, $32
 
-DATA constantb68fffffffffffdc<>+0(SB)/8, $0xb68fffffffffffdc
-DATA constantb68fffffffffffdc<>+8(SB)/8, $0xb68fffffffffffdc
-DATA constantb68fffffffffffdc<>+16(SB)/8, $0xb68fffffffffffdc
-DATA constantb68fffffffffffdc<>+24(SB)/8, $0xb68fffffffffffdc
-GLOBL constantb68fffffffffffdc<>(SB), RODATA|NOPTR, $32
+DATA constantc24fffffffffffdc<>+0(SB)/8, $0xc24fffffffffffdc
+DATA constantc24fffffffffffdc<>+8(SB)/8, $0xc24fffffffffffdc
+DATA constantc24fffffffffffdc<>+16(SB)/8, $0xc24fffffffffffdc
+DATA constantc24fffffffffffdc<>+24(SB)/8, $0xc24fffffffffffdc
+GLOBL constantc24fffffffffffdc<>(SB), RODATA|NOPTR, $32
 
-DATA constant7017ffffffffffea<>+0(SB)/8, $0x7017ffffffffffea
-DATA constant7017ffffffffffea<>+8(SB)/8, $0x7017ffffffffffea
-DATA constant7017ffffffffffea<>+16(SB)/8, $0x7017ffffffffffea
-DATA constant7017ffffffffffea<>+24(SB)/8, $0x7017ffffffffffea
-GLOBL constant7017ffffffffffea<>(SB), RODATA|NOPTR, $32
+DATA constant917ffffffffffea<>+0(SB)/8, $0x0917ffffffffffea
+DATA constant917ffffffffffea<>+8(SB)/8, $0x0917ffffffffffea
+DATA constant917ffffffffffea<>+16(SB)/8, $0x0917ffffffffffea
+DATA constant917ffffffffffea<>+24(SB)/8, $0x0917ffffffffffea
+GLOBL constant917ffffffffffea<>(SB), RODATA|NOPTR, $32
 
 DATA constant3fffffffffff680<>+0(SB)/8, $0x03fffffffffff680
 DATA constant3fffffffffff680<>+8(SB)/8, $0x03fffffffffff680
@@ -3309,35 +3593,35 @@ DATA constant3ffffffffffff80<>+16(SB)/8, $0x03ffffffffffff80
 DATA constant3ffffffffffff80<>+24(SB)/8, $0x03ffffffffffff80
 GLOBL constant3ffffffffffff80<>(SB), RODATA|NOPTR, $32
 
-DATA constant2e8ffffffffffeaa<>+0(SB)/8, $0x2e8ffffffffffeaa
-DATA constant2e8ffffffffffeaa<>+8(SB)/8, $0x2e8ffffffffffeaa
-DATA constant2e8ffffffffffeaa<>+16(SB)/8, $0x2e8ffffffffffeaa
-DATA constant2e8ffffffffffeaa<>+24(SB)/8, $0x2e8ffffffffffeaa
-GLOBL constant2e8ffffffffffeaa<>(SB), RODATA|NOPTR, $32
+DATA constantf68ffffffffffeaa<>+0(SB)/8, $0xf68ffffffffffeaa
+DATA constantf68ffffffffffeaa<>+8(SB)/8, $0xf68ffffffffffeaa
+DATA constantf68ffffffffffeaa<>+16(SB)/8, $0xf68ffffffffffeaa
+DATA constantf68ffffffffffeaa<>+24(SB)/8, $0xf68ffffffffffeaa
+GLOBL constantf68ffffffffffeaa<>(SB), RODATA|NOPTR, $32
 
-DATA constant144fffffffffff82<>+0(SB)/8, $0x144fffffffffff82
-DATA constant144fffffffffff82<>+8(SB)/8, $0x144fffffffffff82
-DATA constant144fffffffffff82<>+16(SB)/8, $0x144fffffffffff82
-DATA constant144fffffffffff82<>+24(SB)/8, $0x144fffffffffff82
-GLOBL constant144fffffffffff82<>(SB), RODATA|NOPTR, $32
+DATA constantf6cfffffffffff82<>+0(SB)/8, $0xf6cfffffffffff82
+DATA constantf6cfffffffffff82<>+8(SB)/8, $0xf6cfffffffffff82
+DATA constantf6cfffffffffff82<>+16(SB)/8, $0xf6cfffffffffff82
+DATA constantf6cfffffffffff82<>+24(SB)/8, $0xf6cfffffffffff82
+GLOBL constantf6cfffffffffff82<>(SB), RODATA|NOPTR, $32
 
-DATA constant875fffffffffff9e<>+0(SB)/8, $0x875fffffffffff9e
-DATA constant875fffffffffff9e<>+8(SB)/8, $0x875fffffffffff9e
-DATA constant875fffffffffff9e<>+16(SB)/8, $0x875fffffffffff9e
-DATA constant875fffffffffff9e<>+24(SB)/8, $0x875fffffffffff9e
-GLOBL constant875fffffffffff9e<>(SB), RODATA|NOPTR, $32
+DATA constant845fffffffffff9e<>+0(SB)/8, $0x845fffffffffff9e
+DATA constant845fffffffffff9e<>+8(SB)/8, $0x845fffffffffff9e
+DATA constant845fffffffffff9e<>+16(SB)/8, $0x845fffffffffff9e
+DATA constant845fffffffffff9e<>+24(SB)/8, $0x845fffffffffff9e
+GLOBL constant845fffffffffff9e<>(SB), RODATA|NOPTR, $32
 
-DATA constant6d1fffffffffffb8<>+0(SB)/8, $0x6d1fffffffffffb8
-DATA constant6d1fffffffffffb8<>+8(SB)/8, $0x6d1fffffffffffb8
-DATA constant6d1fffffffffffb8<>+16(SB)/8, $0x6d1fffffffffffb8
-DATA constant6d1fffffffffffb8<>+24(SB)/8, $0x6d1fffffffffffb8
-GLOBL constant6d1fffffffffffb8<>(SB), RODATA|NOPTR, $32
+DATA constant849fffffffffffb8<>+0(SB)/8, $0x849fffffffffffb8
+DATA constant849fffffffffffb8<>+8(SB)/8, $0x849fffffffffffb8
+DATA constant849fffffffffffb8<>+16(SB)/8, $0x849fffffffffffb8
+DATA constant849fffffffffffb8<>+24(SB)/8, $0x849fffffffffffb8
+GLOBL constant849fffffffffffb8<>(SB), RODATA|NOPTR, $32
 
-DATA constante02fffffffffffd4<>+0(SB)/8, $0xe02fffffffffffd4
-DATA constante02fffffffffffd4<>+8(SB)/8, $0xe02fffffffffffd4
-DATA constante02fffffffffffd4<>+16(SB)/8, $0xe02fffffffffffd4
-DATA constante02fffffffffffd4<>+24(SB)/8, $0xe02fffffffffffd4
-GLOBL constante02fffffffffffd4<>(SB), RODATA|NOPTR, $32
+DATA constant122fffffffffffd4<>+0(SB)/8, $0x122fffffffffffd4
+DATA constant122fffffffffffd4<>+8(SB)/8, $0x122fffffffffffd4
+DATA constant122fffffffffffd4<>+16(SB)/8, $0x122fffffffffffd4
+DATA constant122fffffffffffd4<>+24(SB)/8, $0x122fffffffffffd4
+GLOBL constant122fffffffffffd4<>(SB), RODATA|NOPTR, $32
 
 // func doubleAndAddAVX2(point *uint64, count int, addend *uint64, scales *uint64)
 // Requires: AVX, AVX2, FMA3
@@ -3350,9 +3634,9 @@ TEXT ·doubleAndAddAVX2(SB), $1536-32
 	MOVQ point+0(FP), AX
 	MOVQ count+8(FP), DX
 
-loop10:
+loop12:
 	VMOVDQU     (AX), Y0
-	VMOVDQU     constant4330000000000000<>+0(SB), Y1
+	VMOVDQU     constant4000000000000000<>+0(SB), Y1
 	VPADDQ      Y1, Y0, Y0
 	VSUBPD      Y1, Y0, Y0
 	VMOVDQU     64(AX), Y2
@@ -3377,153 +3661,152 @@ loop10:
 	VPERMQ      $0x64, Y3, Y3
 	VPERMQ      $0x64, Y4, Y4
 	VPERMQ      $0x64, Y5, Y5
-	VMOVDQU     constant4660000000000000<>+0(SB), Y11
-	VMOVAPD     Y11, Y12
-	VFMADD231PD Y6, Y0, Y12
-	VMOVDQU     constant4660000000000003<>+0(SB), Y13
-	VSUBPD      Y13, Y12, Y14
-	VFMSUB231PD Y6, Y0, Y14
-	VMOVAPD     Y11, Y15
-	VFMADD231PD Y6, Y2, Y15
-	VSUBPD      Y13, Y15, Y1
-	VFMSUB231PD Y6, Y2, Y1
-	VPADDQ      Y12, Y1, Y1
-	VMOVAPD     Y11, Y12
-	VFMADD231PD Y7, Y0, Y12
-	VMOVDQU     Y14, (CX)
-	VSUBPD      Y13, Y12, Y14
-	VFMSUB231PD Y7, Y0, Y14
-	VPADDQ      Y15, Y12, Y12
-	VPADDQ      Y1, Y14, Y1
-	VMOVAPD     Y11, Y14
-	VFMADD231PD Y6, Y3, Y14
-	VSUBPD      Y13, Y14, Y15
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y6, Y0, Y11
+	VMOVDQU     constant4000000000000003<>+0(SB), Y12
+	VSUBPD      Y12, Y11, Y13
+	VFMSUB231PD Y6, Y0, Y13
+	VMOVAPD     Y1, Y14
+	VFMADD231PD Y6, Y2, Y14
+	VSUBPD      Y12, Y14, Y15
+	VFMSUB231PD Y6, Y2, Y15
+	VPADDQ      Y11, Y15, Y11
+	VMOVAPD     Y1, Y15
+	VFMADD231PD Y7, Y0, Y15
+	VMOVDQU     Y13, (CX)
+	VSUBPD      Y12, Y15, Y13
+	VFMSUB231PD Y7, Y0, Y13
+	VPADDQ      Y14, Y15, Y14
+	VPADDQ      Y11, Y13, Y11
+	VMOVAPD     Y1, Y13
+	VFMADD231PD Y6, Y3, Y13
+	VSUBPD      Y12, Y13, Y15
 	VFMSUB231PD Y6, Y3, Y15
-	VPADDQ      Y12, Y15, Y12
-	VMOVAPD     Y11, Y15
+	VPADDQ      Y14, Y15, Y14
+	VMOVAPD     Y1, Y15
 	VFMADD231PD Y7, Y2, Y15
-	VMOVDQU     Y1, 32(CX)
-	VSUBPD      Y13, Y15, Y1
-	VFMSUB231PD Y7, Y2, Y1
-	VPADDQ      Y14, Y15, Y14
-	VPADDQ      Y12, Y1, Y1
-	VMOVAPD     Y11, Y12
-	VFMADD231PD Y8, Y0, Y12
-	VSUBPD      Y13, Y12, Y15
+	VMOVDQU     Y11, 32(CX)
+	VSUBPD      Y12, Y15, Y11
+	VFMSUB231PD Y7, Y2, Y11
+	VPADDQ      Y13, Y15, Y13
+	VPADDQ      Y14, Y11, Y11
+	VMOVAPD     Y1, Y14
+	VFMADD231PD Y8, Y0, Y14
+	VSUBPD      Y12, Y14, Y15
 	VFMSUB231PD Y8, Y0, Y15
-	VPADDQ      Y14, Y12, Y12
-	VPADDQ      Y1, Y15, Y1
-	VMOVAPD     Y11, Y14
+	VPADDQ      Y13, Y14, Y13
+	VPADDQ      Y11, Y15, Y11
+	VMOVAPD     Y1, Y14
 	VFMADD231PD Y6, Y4, Y14
-	VSUBPD      Y13, Y14, Y15
+	VSUBPD      Y12, Y14, Y15
 	VFMSUB231PD Y6, Y4, Y15
-	VPADDQ      Y12, Y15, Y12
-	VMOVAPD     Y11, Y15
+	VPADDQ      Y13, Y15, Y13
+	VMOVAPD     Y1, Y15
 	VFMADD231PD Y7, Y3, Y15
-	VMOVDQU     Y1, 64(CX)
-	VSUBPD      Y13, Y15, Y1
-	VFMSUB231PD Y7, Y3, Y1
+	VMOVDQU     Y11, 64(CX)
+	VSUBPD      Y12, Y15, Y11
+	VFMSUB231PD Y7, Y3, Y11
 	VPADDQ      Y14, Y15, Y14
-	VPADDQ      Y12, Y1, Y1
-	VMOVAPD     Y11, Y12
-	VFMADD231PD Y8, Y2, Y12
-	VSUBPD      Y13, Y12, Y15
+	VPADDQ      Y13, Y11, Y11
+	VMOVAPD     Y1, Y13
+	VFMADD231PD Y8, Y2, Y13
+	VSUBPD      Y12, Y13, Y15
 	VFMSUB231PD Y8, Y2, Y15
-	VPADDQ      Y14, Y12, Y12
-	VPADDQ      Y1, Y15, Y1
-	VMOVAPD     Y11, Y14
+	VPADDQ      Y14, Y13, Y13
+	VPADDQ      Y11, Y15, Y11
+	VMOVAPD     Y1, Y14
 	VFMADD231PD Y9, Y0, Y14
-	VSUBPD      Y13, Y14, Y15
+	VSUBPD      Y12, Y14, Y15
 	VFMSUB231PD Y9, Y0, Y15
-	VPADDQ      Y12, Y14, Y12
-	VPADDQ      Y1, Y15, Y1
-	VMOVAPD     Y11, Y14
+	VPADDQ      Y13, Y14, Y13
+	VPADDQ      Y11, Y15, Y11
+	VMOVAPD     Y1, Y14
 	VFMADD231PD Y6, Y5, Y14
-	VSUBPD      Y13, Y14, Y15
+	VSUBPD      Y12, Y14, Y15
 	VFMSUB231PD Y6, Y5, Y15
-	VPADDQ      Y12, Y15, Y6
-	VMOVAPD     Y11, Y12
-	VFMADD231PD Y7, Y4, Y12
-	VSUBPD      Y13, Y12, Y15
+	VPADDQ      Y13, Y15, Y6
+	VMOVAPD     Y1, Y13
+	VFMADD231PD Y7, Y4, Y13
+	VSUBPD      Y12, Y13, Y15
 	VFMSUB231PD Y7, Y4, Y15
-	VPADDQ      Y14, Y12, Y12
+	VPADDQ      Y14, Y13, Y13
 	VPADDQ      Y6, Y15, Y6
-	VMOVAPD     Y11, Y14
+	VMOVAPD     Y1, Y14
 	VFMADD231PD Y8, Y3, Y14
-	VSUBPD      Y13, Y14, Y15
+	VSUBPD      Y12, Y14, Y15
 	VFMSUB231PD Y8, Y3, Y15
-	VPADDQ      Y12, Y14, Y12
+	VPADDQ      Y13, Y14, Y13
 	VPADDQ      Y6, Y15, Y6
-	VMOVAPD     Y11, Y14
+	VMOVAPD     Y1, Y14
 	VFMADD231PD Y9, Y2, Y14
-	VSUBPD      Y13, Y14, Y15
+	VSUBPD      Y12, Y14, Y15
 	VFMSUB231PD Y9, Y2, Y15
-	VPADDQ      Y12, Y14, Y12
+	VPADDQ      Y13, Y14, Y13
 	VPADDQ      Y6, Y15, Y6
-	VMOVAPD     Y11, Y14
+	VMOVAPD     Y1, Y14
 	VFMADD231PD Y10, Y0, Y14
-	VSUBPD      Y13, Y14, Y15
+	VSUBPD      Y12, Y14, Y15
 	VFMSUB231PD Y10, Y0, Y15
-	VPADDQ      Y12, Y14, Y0
+	VPADDQ      Y13, Y14, Y0
 	VPADDQ      Y6, Y15, Y6
-	VMOVAPD     Y11, Y12
-	VFMADD231PD Y7, Y5, Y12
-	VSUBPD      Y13, Y12, Y14
+	VMOVAPD     Y1, Y13
+	VFMADD231PD Y7, Y5, Y13
+	VSUBPD      Y12, Y13, Y14
 	VFMSUB231PD Y7, Y5, Y14
 	VPADDQ      Y0, Y14, Y0
-	VMOVAPD     Y11, Y7
+	VMOVAPD     Y1, Y7
 	VFMADD231PD Y8, Y4, Y7
-	VSUBPD      Y13, Y7, Y14
+	VSUBPD      Y12, Y7, Y14
 	VFMSUB231PD Y8, Y4, Y14
-	VPADDQ      Y12, Y7, Y7
+	VPADDQ      Y13, Y7, Y7
 	VPADDQ      Y0, Y14, Y0
-	VMOVAPD     Y11, Y12
-	VFMADD231PD Y9, Y3, Y12
-	VSUBPD      Y13, Y12, Y14
+	VMOVAPD     Y1, Y13
+	VFMADD231PD Y9, Y3, Y13
+	VSUBPD      Y12, Y13, Y14
 	VFMSUB231PD Y9, Y3, Y14
-	VPADDQ      Y7, Y12, Y7
+	VPADDQ      Y7, Y13, Y7
 	VPADDQ      Y0, Y14, Y0
-	VMOVAPD     Y11, Y12
-	VFMADD231PD Y10, Y2, Y12
-	VSUBPD      Y13, Y12, Y14
+	VMOVAPD     Y1, Y13
+	VFMADD231PD Y10, Y2, Y13
+	VSUBPD      Y12, Y13, Y14
 	VFMSUB231PD Y10, Y2, Y14
-	VPADDQ      Y7, Y12, Y2
+	VPADDQ      Y7, Y13, Y2
 	VPADDQ      Y0, Y14, Y0
 	VPADDQ      (CX), Y0, Y7
-	VPADDQ      Y0, Y0, Y12
-	VPADDQ      Y7, Y12, Y7
+	VPADDQ      Y0, Y0, Y13
+	VPADDQ      Y7, Y13, Y7
 	VPSLLQ      $0x04, Y0, Y0
 	VPADDQ      Y7, Y0, Y0
-	VMOVAPD     Y11, Y7
+	VMOVAPD     Y1, Y7
 	VFMADD231PD Y8, Y5, Y7
-	VSUBPD      Y13, Y7, Y12
-	VFMSUB231PD Y8, Y5, Y12
-	VPADDQ      Y2, Y12, Y2
-	VMOVAPD     Y11, Y8
+	VSUBPD      Y12, Y7, Y13
+	VFMSUB231PD Y8, Y5, Y13
+	VPADDQ      Y2, Y13, Y2
+	VMOVAPD     Y1, Y8
 	VFMADD231PD Y9, Y4, Y8
-	VSUBPD      Y13, Y8, Y12
-	VFMSUB231PD Y9, Y4, Y12
+	VSUBPD      Y12, Y8, Y13
+	VFMSUB231PD Y9, Y4, Y13
 	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y2, Y12, Y2
-	VMOVAPD     Y11, Y8
+	VPADDQ      Y2, Y13, Y2
+	VMOVAPD     Y1, Y8
 	VFMADD231PD Y10, Y3, Y8
-	VSUBPD      Y13, Y8, Y12
-	VFMSUB231PD Y10, Y3, Y12
+	VSUBPD      Y12, Y8, Y13
+	VFMSUB231PD Y10, Y3, Y13
 	VPADDQ      Y7, Y8, Y3
-	VPADDQ      Y2, Y12, Y2
+	VPADDQ      Y2, Y13, Y2
 	VPADDQ      32(CX), Y2, Y7
 	VPADDQ      Y2, Y2, Y8
 	VPADDQ      Y7, Y8, Y7
 	VPSLLQ      $0x04, Y2, Y2
 	VPADDQ      Y7, Y2, Y2
-	VMOVAPD     Y11, Y7
+	VMOVAPD     Y1, Y7
 	VFMADD231PD Y9, Y5, Y7
-	VSUBPD      Y13, Y7, Y8
+	VSUBPD      Y12, Y7, Y8
 	VFMSUB231PD Y9, Y5, Y8
 	VPADDQ      Y3, Y8, Y3
-	VMOVAPD     Y11, Y8
+	VMOVAPD     Y1, Y8
 	VFMADD231PD Y10, Y4, Y8
-	VSUBPD      Y13, Y8, Y9
+	VSUBPD      Y12, Y8, Y9
 	VFMSUB231PD Y10, Y4, Y9
 	VPADDQ      Y7, Y8, Y4
 	VPADDQ      Y3, Y9, Y3
@@ -3532,139 +3815,138 @@ loop10:
 	VPADDQ      Y7, Y8, Y7
 	VPSLLQ      $0x04, Y3, Y3
 	VPADDQ      Y7, Y3, Y3
-	VMOVAPD     Y11, Y7
+	VMOVAPD     Y1, Y7
 	VFMADD231PD Y10, Y5, Y7
-	VSUBPD      Y13, Y7, Y8
+	VSUBPD      Y12, Y7, Y8
 	VFMSUB231PD Y10, Y5, Y8
 	VPADDQ      Y4, Y8, Y4
-	VPADDQ      Y1, Y4, Y1
-	VPADDQ      Y4, Y4, Y5
-	VPADDQ      Y1, Y5, Y1
+	VPADDQ      Y11, Y4, Y5
+	VPADDQ      Y4, Y4, Y8
+	VPADDQ      Y5, Y8, Y5
 	VPSLLQ      $0x04, Y4, Y4
-	VPADDQ      Y1, Y4, Y1
-	VPADDQ      Y6, Y7, Y4
-	VPADDQ      Y7, Y7, Y5
-	VPADDQ      Y4, Y5, Y4
-	VPSLLQ      $0x04, Y7, Y5
-	VPADDQ      Y4, Y5, Y4
-	VPADDQ      constantabbfffffffffffc7<>+0(SB), Y0, Y0
+	VPADDQ      Y5, Y4, Y4
+	VPADDQ      Y6, Y7, Y5
+	VPADDQ      Y7, Y7, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPSLLQ      $0x04, Y7, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      constantf43fffffffffffc7<>+0(SB), Y0, Y0
 	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y0, Y0
-	VPADDQ      constant5827ffffffffffd9<>+0(SB), Y2, Y2
+	VPADDQ      constantbb27ffffffffffd9<>+0(SB), Y2, Y2
 	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y2, Y2
-	VPADDQ      constant48fffffffffffe2<>+0(SB), Y3, Y3
+	VPADDQ      constant820fffffffffffe2<>+0(SB), Y3, Y3
 	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y3, Y3
-	VPADDQ      constantb0f7ffffffffffeb<>+0(SB), Y1, Y1
-	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y1, Y1
-	VPADDQ      constant5d5ffffffffffff4<>+0(SB), Y4, Y4
+	VPADDQ      constant48f7ffffffffffeb<>+0(SB), Y4, Y4
 	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y4, Y4
-	VPERMQ      $0xf0, Y0, Y5
-	VPERMQ      $0xf0, Y2, Y6
-	VPERMQ      $0xf0, Y3, Y7
-	VPERMQ      $0xf0, Y1, Y8
+	VPADDQ      constantfdffffffffffff4<>+0(SB), Y5, Y5
+	VPSLLVQ     lanes0_0_2_1<>+0(SB), Y5, Y5
+	VPERMQ      $0xf0, Y0, Y6
+	VPERMQ      $0xf0, Y2, Y7
+	VPERMQ      $0xf0, Y3, Y8
 	VPERMQ      $0xf0, Y4, Y9
+	VPERMQ      $0xf0, Y5, Y10
 	VPERMQ      $0xe5, Y0, Y0
 	VPERMQ      $0xe5, Y2, Y2
 	VPERMQ      $0xe5, Y3, Y3
-	VPERMQ      $0xe5, Y1, Y1
 	VPERMQ      $0xe5, Y4, Y4
-	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y5, Y10
+	VPERMQ      $0xe5, Y5, Y5
 	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y6, Y11
 	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y7, Y12
 	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y8, Y13
 	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y9, Y14
-	VPADDQ      Y0, Y10, Y0
-	VPADDQ      Y2, Y11, Y2
-	VPADDQ      Y3, Y12, Y3
-	VPADDQ      Y1, Y13, Y1
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y10, Y15
+	VPADDQ      Y0, Y11, Y0
+	VPADDQ      Y2, Y12, Y2
+	VPADDQ      Y3, Y13, Y3
 	VPADDQ      Y4, Y14, Y4
-	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y5, Y5
+	VPADDQ      Y5, Y15, Y5
 	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y6, Y6
 	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y7, Y7
 	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y8, Y8
 	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y9, Y9
-	VPSUBQ      Y5, Y0, Y0
-	VPSUBQ      Y6, Y2, Y2
-	VPSUBQ      Y7, Y3, Y3
-	VPSUBQ      Y8, Y1, Y1
+	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y10, Y10
+	VPSUBQ      Y6, Y0, Y0
+	VPSUBQ      Y7, Y2, Y2
+	VPSUBQ      Y8, Y3, Y3
 	VPSUBQ      Y9, Y4, Y4
+	VPSUBQ      Y10, Y5, Y5
 	VPADDQ      constant2003ffffffffb400<>+0(SB), Y0, Y0
-	VMOVDQU     constant2003fffffffffc00<>+0(SB), Y5
-	VPADDQ      Y5, Y2, Y2
-	VPADDQ      Y5, Y3, Y3
-	VPADDQ      Y5, Y1, Y1
-	VPADDQ      Y5, Y4, Y4
-	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
-	VPAND       Y5, Y0, Y6
-	VPSRLQ      $0x33, Y4, Y7
-	VPMULUDQ    constant13<>+0(SB), Y7, Y7
-	VPADDQ      Y6, Y7, Y6
-	VPAND       Y2, Y5, Y7
+	VMOVDQU     constant2003fffffffffc00<>+0(SB), Y6
+	VPADDQ      Y6, Y2, Y2
+	VPADDQ      Y6, Y3, Y3
+	VPADDQ      Y6, Y4, Y4
+	VPADDQ      Y6, Y5, Y5
+	VMOVDQU     constant7ffffffffffff<>+0(SB), Y6
+	VPAND       Y6, Y0, Y7
+	VPSRLQ      $0x33, Y5, Y8
+	VPMULUDQ    constant13<>+0(SB), Y8, Y8
+	VPADDQ      Y7, Y8, Y7
+	VPAND       Y2, Y6, Y8
 	VPSRLQ      $0x33, Y0, Y0
-	VPADDQ      Y7, Y0, Y0
-	VPAND       Y3, Y5, Y7
+	VPADDQ      Y8, Y0, Y0
+	VPAND       Y3, Y6, Y8
 	VPSRLQ      $0x33, Y2, Y2
-	VPADDQ      Y7, Y2, Y2
-	VPAND       Y1, Y5, Y7
+	VPADDQ      Y8, Y2, Y2
+	VPAND       Y4, Y6, Y8
 	VPSRLQ      $0x33, Y3, Y3
-	VPADDQ      Y7, Y3, Y3
-	VPAND       Y4, Y5, Y4
-	VPSRLQ      $0x33, Y1, Y1
-	VPADDQ      Y4, Y1, Y1
-	VMOVDQU     constant4330000000000000<>+0(SB), Y4
-	VPADDQ      Y4, Y6, Y6
-	VMOVDQU     constant4334000000000000<>+0(SB), Y7
-	VSUBPD      Y7, Y6, Y6
-	VPADDQ      Y4, Y0, Y0
+	VPADDQ      Y8, Y3, Y3
+	VPAND       Y5, Y6, Y5
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y5, Y4, Y4
+	VPADDQ      Y1, Y7, Y5
+	VMOVDQU     constant4004000000000000<>+0(SB), Y7
+	VSUBPD      Y7, Y5, Y5
+	VPADDQ      Y1, Y0, Y0
 	VSUBPD      Y7, Y0, Y0
-	VPADDQ      Y4, Y2, Y2
+	VPADDQ      Y1, Y2, Y2
 	VSUBPD      Y7, Y2, Y2
-	VPADDQ      Y4, Y3, Y3
+	VPADDQ      Y1, Y3, Y3
 	VSUBPD      Y7, Y3, Y3
-	VPADDQ      Y4, Y1, Y1
+	VPADDQ      Y1, Y4, Y1
 	VSUBPD      Y7, Y1, Y1
-	VPERMQ      $0x2c, Y6, Y4
+	VPERMQ      $0x2c, Y5, Y4
 	VPERMQ      $0x2c, Y0, Y7
 	VPERMQ      $0x2c, Y2, Y8
 	VPERMQ      $0x2c, Y3, Y9
 	VPERMQ      $0x2c, Y1, Y10
-	VPERMQ      $0x76, Y6, Y6
+	VPERMQ      $0x76, Y5, Y5
 	VPERMQ      $0x76, Y0, Y0
 	VPERMQ      $0x76, Y2, Y2
 	VPERMQ      $0x76, Y3, Y3
 	VPERMQ      $0x76, Y1, Y1
-	VMOVDQU     constant4668000000000000<>+0(SB), Y11
+	VMOVDQU     constant4008000000000000<>+0(SB), Y11
 	VMOVAPD     Y11, Y12
-	VFMADD231PD Y4, Y6, Y12
-	VMOVDQU     constant4668000000000003<>+0(SB), Y13
+	VFMADD231PD Y4, Y5, Y12
+	VMOVDQU     constant4008000000000003<>+0(SB), Y13
 	VSUBPD      Y13, Y12, Y14
-	VFMSUB231PD Y4, Y6, Y14
+	VFMSUB231PD Y4, Y5, Y14
 	VMOVAPD     Y11, Y15
 	VFMADD231PD Y4, Y0, Y15
-	VSUBPD      Y13, Y15, Y5
-	VFMSUB231PD Y4, Y0, Y5
+	VSUBPD      Y13, Y15, Y6
+	VFMSUB231PD Y4, Y0, Y6
 	VMOVDQU     Y14, (CX)
 	VMOVAPD     Y15, Y14
-	VFMADD231PD Y7, Y6, Y14
+	VFMADD231PD Y7, Y5, Y14
 	VSUBPD      Y15, Y14, Y15
-	VFMSUB231PD Y7, Y6, Y15
-	VADDPD      Y5, Y15, Y15
-	VPADDQ      Y12, Y15, Y5
+	VFMSUB231PD Y7, Y5, Y15
+	VADDPD      Y6, Y15, Y15
+	VPADDQ      Y12, Y15, Y6
 	VMOVAPD     Y11, Y12
 	VFMADD231PD Y4, Y2, Y12
 	VSUBPD      Y13, Y12, Y15
 	VFMSUB231PD Y4, Y2, Y15
-	VMOVDQU     Y5, 32(CX)
-	VMOVAPD     Y12, Y5
-	VFMADD231PD Y7, Y0, Y5
-	VSUBPD      Y12, Y5, Y12
+	VMOVDQU     Y6, 32(CX)
+	VMOVAPD     Y12, Y6
+	VFMADD231PD Y7, Y0, Y6
+	VSUBPD      Y12, Y6, Y12
 	VFMSUB231PD Y7, Y0, Y12
 	VADDPD      Y15, Y12, Y12
 	VPADDQ      Y14, Y12, Y12
 	VMOVAPD     Y11, Y14
-	VFMADD231PD Y8, Y6, Y14
+	VFMADD231PD Y8, Y5, Y14
 	VSUBPD      Y13, Y14, Y15
-	VFMSUB231PD Y8, Y6, Y15
-	VPADDQ      Y5, Y14, Y5
+	VFMSUB231PD Y8, Y5, Y15
+	VPADDQ      Y6, Y14, Y6
 	VPADDQ      Y12, Y15, Y12
 	VMOVAPD     Y11, Y14
 	VFMADD231PD Y4, Y3, Y14
@@ -3676,19 +3958,19 @@ loop10:
 	VSUBPD      Y14, Y12, Y14
 	VFMSUB231PD Y7, Y2, Y14
 	VADDPD      Y15, Y14, Y14
-	VPADDQ      Y5, Y14, Y5
+	VPADDQ      Y6, Y14, Y6
 	VMOVAPD     Y11, Y14
 	VFMADD231PD Y8, Y0, Y14
 	VSUBPD      Y13, Y14, Y15
 	VFMSUB231PD Y8, Y0, Y15
 	VMOVDQU     Y10, 96(CX)
 	VMOVAPD     Y14, Y10
-	VFMADD231PD Y9, Y6, Y10
+	VFMADD231PD Y9, Y5, Y10
 	VSUBPD      Y14, Y10, Y14
-	VFMSUB231PD Y9, Y6, Y14
+	VFMSUB231PD Y9, Y5, Y14
 	VADDPD      Y15, Y14, Y14
 	VPADDQ      Y12, Y10, Y10
-	VPADDQ      Y5, Y14, Y5
+	VPADDQ      Y6, Y14, Y6
 	VMOVAPD     Y11, Y12
 	VFMADD231PD Y4, Y1, Y12
 	VSUBPD      Y13, Y12, Y14
@@ -3712,11 +3994,11 @@ loop10:
 	VPADDQ      Y10, Y12, Y10
 	VMOVAPD     Y11, Y12
 	VMOVDQU     96(CX), Y14
-	VFMADD231PD Y14, Y6, Y12
+	VFMADD231PD Y14, Y5, Y12
 	VSUBPD      Y13, Y12, Y15
-	VFMSUB231PD Y14, Y6, Y15
+	VFMSUB231PD Y14, Y5, Y15
 	VPADDQ      Y4, Y12, Y4
-	VPADDQ      Y10, Y15, Y6
+	VPADDQ      Y10, Y15, Y5
 	VMOVAPD     Y11, Y10
 	VFMADD231PD Y7, Y1, Y10
 	VSUBPD      Y13, Y10, Y12
@@ -3784,21 +4066,21 @@ loop10:
 	VSUBPD      Y13, Y3, Y7
 	VFMSUB231PD Y14, Y1, Y7
 	VPADDQ      Y9, Y7, Y1
-	VPADDQ      Y5, Y1, Y5
+	VPADDQ      Y6, Y1, Y6
 	VPADDQ      Y1, Y1, Y7
-	VPADDQ      Y5, Y7, Y5
+	VPADDQ      Y6, Y7, Y6
 	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y5, Y1, Y1
-	VPADDQ      Y6, Y3, Y5
+	VPADDQ      Y6, Y1, Y1
+	VPADDQ      Y5, Y3, Y5
 	VPADDQ      Y3, Y3, Y6
 	VPADDQ      Y5, Y6, Y5
 	VPSLLQ      $0x04, Y3, Y3
 	VPADDQ      Y5, Y3, Y3
-	VPADDQ      constant1747ffffffffff55<>+0(SB), Y4, Y4
-	VPADDQ      constanta27ffffffffffc1<>+0(SB), Y0, Y0
-	VPADDQ      constantc3afffffffffffcf<>+0(SB), Y2, Y2
-	VPADDQ      constantb68fffffffffffdc<>+0(SB), Y1, Y1
-	VPADDQ      constant7017ffffffffffea<>+0(SB), Y3, Y3
+	VPADDQ      constant7b47ffffffffff55<>+0(SB), Y4, Y4
+	VPADDQ      constantfb67ffffffffffc1<>+0(SB), Y0, Y0
+	VPADDQ      constant422fffffffffffcf<>+0(SB), Y2, Y2
+	VPADDQ      constantc24fffffffffffdc<>+0(SB), Y1, Y1
+	VPADDQ      constant917ffffffffffea<>+0(SB), Y3, Y3
 	VPERMQ      $0x00, Y4, Y5
 	VPERMQ      $0x00, Y0, Y6
 	VPERMQ      $0x00, Y2, Y7
@@ -3858,19 +4140,19 @@ loop10:
 	VMOVDQU     Y2, 192(AX)
 	VMOVDQU     Y1, 256(AX)
 	DECQ        DX
-	JNZ         loop10
+	JNZ         loop12
 	MOVQ        addend+16(FP), DX
 	MOVQ        scales+24(FP), BX
 	VMOVDQU     (DX), Y0
-	VMOVDQU     constant4330000000000000<>+0(SB), Y1
+	VMOVDQU     constant4000000000000000<>+0(SB), Y1
 	VPADDQ      Y1, Y0, Y0
 	VSUBPD      Y1, Y0, Y0
 	VMOVDQU     (BX), Y2
 	VPADDQ      Y1, Y2, Y2
 	VSUBPD      Y1, Y2, Y2
-	VMOVAPD     constant4660000000000000<>+0(SB), Y3
+	VMOVAPD     Y1, Y3
 	VFMADD231PD Y0, Y2, Y3
-	VSUBPD      constant4660000000000003<>+0(SB), Y3, Y4
+	VSUBPD      constant4000000000000003<>+0(SB), Y3, Y4
 	VFMSUB231PD Y0, Y2, Y4
 	VMOVDQU     64(BX), Y5
 	VPADDQ      Y1, Y5, Y5
@@ -3878,712 +4160,699 @@ loop10:
 	VMOVDQU     64(DX), Y6
 	VPADDQ      Y1, Y6, Y6
 	VSUBPD      Y1, Y6, Y6
-	VMOVDQU     constant4660000000000000<>+0(SB), Y7
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y0, Y5, Y8
-	VMOVDQU     constant4660000000000003<>+0(SB), Y9
-	VSUBPD      Y9, Y8, Y10
-	VFMSUB231PD Y0, Y5, Y10
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y0, Y5, Y7
+	VMOVDQU     constant4000000000000003<>+0(SB), Y8
+	VSUBPD      Y8, Y7, Y9
+	VFMSUB231PD Y0, Y5, Y9
+	VPADDQ      Y3, Y9, Y3
+	VMOVAPD     Y1, Y9
+	VFMADD231PD Y6, Y2, Y9
+	VSUBPD      Y8, Y9, Y10
+	VFMSUB231PD Y6, Y2, Y10
+	VPADDQ      Y7, Y9, Y7
 	VPADDQ      Y3, Y10, Y3
-	VMOVAPD     Y7, Y10
-	VFMADD231PD Y6, Y2, Y10
-	VSUBPD      Y9, Y10, Y11
-	VFMSUB231PD Y6, Y2, Y11
-	VPADDQ      Y8, Y10, Y8
-	VPADDQ      Y3, Y11, Y3
-	VMOVDQU     128(BX), Y10
+	VMOVDQU     128(BX), Y9
+	VPADDQ      Y1, Y9, Y9
+	VSUBPD      Y1, Y9, Y9
+	VMOVDQU     128(DX), Y10
 	VPADDQ      Y1, Y10, Y10
 	VSUBPD      Y1, Y10, Y10
-	VMOVDQU     128(DX), Y11
-	VPADDQ      Y1, Y11, Y11
-	VSUBPD      Y1, Y11, Y11
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y0, Y10, Y12
-	VSUBPD      Y9, Y12, Y13
-	VFMSUB231PD Y0, Y10, Y13
-	VPADDQ      Y8, Y13, Y8
-	VMOVAPD     Y7, Y13
-	VFMADD231PD Y6, Y5, Y13
-	VSUBPD      Y9, Y13, Y14
-	VFMSUB231PD Y6, Y5, Y14
-	VPADDQ      Y12, Y13, Y12
-	VPADDQ      Y8, Y14, Y8
-	VMOVAPD     Y7, Y13
-	VFMADD231PD Y11, Y2, Y13
-	VSUBPD      Y9, Y13, Y14
-	VFMSUB231PD Y11, Y2, Y14
-	VPADDQ      Y12, Y13, Y12
-	VPADDQ      Y8, Y14, Y8
-	VMOVDQU     192(BX), Y13
-	VPADDQ      Y1, Y13, Y13
-	VSUBPD      Y1, Y13, Y13
-	VMOVDQU     192(DX), Y14
-	VPADDQ      Y1, Y14, Y14
-	VSUBPD      Y1, Y14, Y14
-	VMOVAPD     Y7, Y15
-	VFMADD231PD Y0, Y13, Y15
-	VMOVDQU     Y8, (CX)
-	VSUBPD      Y9, Y15, Y8
-	VFMSUB231PD Y0, Y13, Y8
-	VPADDQ      Y12, Y8, Y8
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y6, Y10, Y12
-	VMOVDQU     Y3, 32(CX)
-	VSUBPD      Y9, Y12, Y3
-	VFMSUB231PD Y6, Y10, Y3
-	VPADDQ      Y15, Y12, Y12
-	VPADDQ      Y8, Y3, Y3
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y11, Y5, Y8
-	VSUBPD      Y9, Y8, Y15
-	VFMSUB231PD Y11, Y5, Y15
-	VPADDQ      Y12, Y8, Y8
-	VPADDQ      Y3, Y15, Y3
-	VMOVAPD     Y7, Y12
-	VFMADD231PD Y14, Y2, Y12
-	VSUBPD      Y9, Y12, Y15
-	VFMSUB231PD Y14, Y2, Y15
-	VPADDQ      Y8, Y12, Y8
-	VPADDQ      Y3, Y15, Y3
-	VMOVDQU     256(BX), Y12
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y0, Y9, Y11
+	VSUBPD      Y8, Y11, Y12
+	VFMSUB231PD Y0, Y9, Y12
+	VPADDQ      Y7, Y12, Y7
+	VMOVAPD     Y1, Y12
+	VFMADD231PD Y6, Y5, Y12
+	VSUBPD      Y8, Y12, Y13
+	VFMSUB231PD Y6, Y5, Y13
+	VPADDQ      Y11, Y12, Y11
+	VPADDQ      Y7, Y13, Y7
+	VMOVAPD     Y1, Y12
+	VFMADD231PD Y10, Y2, Y12
+	VSUBPD      Y8, Y12, Y13
+	VFMSUB231PD Y10, Y2, Y13
+	VPADDQ      Y11, Y12, Y11
+	VPADDQ      Y7, Y13, Y7
+	VMOVDQU     192(BX), Y12
 	VPADDQ      Y1, Y12, Y12
 	VSUBPD      Y1, Y12, Y12
+	VMOVDQU     192(DX), Y13
+	VPADDQ      Y1, Y13, Y13
+	VSUBPD      Y1, Y13, Y13
+	VMOVAPD     Y1, Y14
+	VFMADD231PD Y0, Y12, Y14
+	VSUBPD      Y8, Y14, Y15
+	VFMSUB231PD Y0, Y12, Y15
+	VPADDQ      Y11, Y15, Y11
+	VMOVAPD     Y1, Y15
+	VFMADD231PD Y6, Y9, Y15
+	VMOVDQU     Y7, (CX)
+	VSUBPD      Y8, Y15, Y7
+	VFMSUB231PD Y6, Y9, Y7
+	VPADDQ      Y14, Y15, Y14
+	VPADDQ      Y11, Y7, Y7
+	VMOVAPD     Y1, Y11
+	VFMADD231PD Y10, Y5, Y11
+	VSUBPD      Y8, Y11, Y15
+	VFMSUB231PD Y10, Y5, Y15
+	VPADDQ      Y14, Y11, Y11
+	VPADDQ      Y7, Y15, Y7
+	VMOVAPD     Y1, Y14
+	VFMADD231PD Y13, Y2, Y14
+	VSUBPD      Y8, Y14, Y15
+	VFMSUB231PD Y13, Y2, Y15
+	VPADDQ      Y11, Y14, Y11
+	VPADDQ      Y7, Y15, Y7
+	VMOVDQU     256(BX), Y14
+	VPADDQ      Y1, Y14, Y14
+	VSUBPD      Y1, Y14, Y14
 	VMOVDQU     256(DX), Y15
 	VPADDQ      Y1, Y15, Y15
 	VSUBPD      Y1, Y15, Y15
-	VMOVAPD     Y7, Y1
-	VFMADD231PD Y0, Y12, Y1
+	VMOVDQU     Y7, 32(CX)
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y0, Y14, Y7
 	VMOVDQU     Y3, 64(CX)
-	VSUBPD      Y9, Y1, Y3
-	VFMSUB231PD Y0, Y12, Y3
-	VPADDQ      Y8, Y3, Y0
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y6, Y13, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y6, Y13, Y8
-	VPADDQ      Y1, Y3, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y11, Y10, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y11, Y10, Y8
-	VPADDQ      Y1, Y3, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y14, Y5, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y14, Y5, Y8
-	VPADDQ      Y1, Y3, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y15, Y2, Y3
-	VSUBPD      Y9, Y3, Y8
-	VFMSUB231PD Y15, Y2, Y8
-	VPADDQ      Y1, Y3, Y1
-	VPADDQ      Y0, Y8, Y0
-	VMOVAPD     Y7, Y2
-	VFMADD231PD Y6, Y12, Y2
-	VSUBPD      Y9, Y2, Y3
-	VFMSUB231PD Y6, Y12, Y3
-	VPADDQ      Y1, Y3, Y1
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y11, Y13, Y3
-	VSUBPD      Y9, Y3, Y6
-	VFMSUB231PD Y11, Y13, Y6
-	VPADDQ      Y2, Y3, Y2
-	VPADDQ      Y1, Y6, Y1
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y14, Y10, Y3
-	VSUBPD      Y9, Y3, Y6
-	VFMSUB231PD Y14, Y10, Y6
-	VPADDQ      Y2, Y3, Y2
-	VPADDQ      Y1, Y6, Y1
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y15, Y5, Y3
-	VSUBPD      Y9, Y3, Y6
-	VFMSUB231PD Y15, Y5, Y6
-	VPADDQ      Y2, Y3, Y2
-	VPADDQ      Y1, Y6, Y1
-	VPADDQ      Y4, Y1, Y3
-	VPADDQ      Y1, Y1, Y4
-	VPADDQ      Y3, Y4, Y3
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y3, Y1, Y1
-	VMOVAPD     Y7, Y3
-	VFMADD231PD Y11, Y12, Y3
-	VSUBPD      Y9, Y3, Y4
-	VFMSUB231PD Y11, Y12, Y4
-	VPADDQ      Y2, Y4, Y2
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y14, Y13, Y4
-	VSUBPD      Y9, Y4, Y5
-	VFMSUB231PD Y14, Y13, Y5
-	VPADDQ      Y3, Y4, Y3
-	VPADDQ      Y2, Y5, Y2
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y15, Y10, Y4
-	VSUBPD      Y9, Y4, Y5
-	VFMSUB231PD Y15, Y10, Y5
-	VPADDQ      Y3, Y4, Y3
-	VPADDQ      Y2, Y5, Y2
-	VPADDQ      32(CX), Y2, Y4
+	VSUBPD      Y8, Y7, Y3
+	VFMSUB231PD Y0, Y14, Y3
+	VPADDQ      Y11, Y3, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y6, Y12, Y3
+	VSUBPD      Y8, Y3, Y11
+	VFMSUB231PD Y6, Y12, Y11
+	VPADDQ      Y7, Y3, Y3
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y10, Y9, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y10, Y9, Y11
+	VPADDQ      Y3, Y7, Y3
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y13, Y5, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y13, Y5, Y11
+	VPADDQ      Y3, Y7, Y3
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y7
+	VFMADD231PD Y15, Y2, Y7
+	VSUBPD      Y8, Y7, Y11
+	VFMSUB231PD Y15, Y2, Y11
+	VPADDQ      Y3, Y7, Y2
+	VPADDQ      Y0, Y11, Y0
+	VMOVAPD     Y1, Y3
+	VFMADD231PD Y6, Y14, Y3
+	VSUBPD      Y8, Y3, Y7
+	VFMSUB231PD Y6, Y14, Y7
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y10, Y12, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y10, Y12, Y7
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y13, Y9, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y13, Y9, Y7
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y7, Y2
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y15, Y5, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y15, Y5, Y7
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      Y2, Y7, Y2
+	VPADDQ      Y4, Y2, Y4
 	VPADDQ      Y2, Y2, Y5
 	VPADDQ      Y4, Y5, Y4
 	VPSLLQ      $0x04, Y2, Y2
 	VPADDQ      Y4, Y2, Y2
-	VMOVAPD     Y7, Y4
-	VFMADD231PD Y14, Y12, Y4
-	VSUBPD      Y9, Y4, Y5
-	VFMSUB231PD Y14, Y12, Y5
+	VMOVAPD     Y1, Y4
+	VFMADD231PD Y10, Y14, Y4
+	VSUBPD      Y8, Y4, Y5
+	VFMSUB231PD Y10, Y14, Y5
 	VPADDQ      Y3, Y5, Y3
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y15, Y13, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y15, Y13, Y6
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y13, Y12, Y5
+	VSUBPD      Y8, Y5, Y6
+	VFMSUB231PD Y13, Y12, Y6
 	VPADDQ      Y4, Y5, Y4
 	VPADDQ      Y3, Y6, Y3
-	VPADDQ      (CX), Y3, Y5
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y15, Y9, Y5
+	VSUBPD      Y8, Y5, Y6
+	VFMSUB231PD Y15, Y9, Y6
+	VPADDQ      Y4, Y5, Y4
+	VPADDQ      Y3, Y6, Y3
+	VPADDQ      64(CX), Y3, Y5
 	VPADDQ      Y3, Y3, Y6
 	VPADDQ      Y5, Y6, Y5
 	VPSLLQ      $0x04, Y3, Y3
 	VPADDQ      Y5, Y3, Y3
-	VMOVAPD     Y7, Y5
-	VFMADD231PD Y15, Y12, Y5
-	VSUBPD      Y9, Y5, Y6
-	VFMSUB231PD Y15, Y12, Y6
+	VMOVAPD     Y1, Y5
+	VFMADD231PD Y13, Y14, Y5
+	VSUBPD      Y8, Y5, Y6
+	VFMSUB231PD Y13, Y14, Y6
 	VPADDQ      Y4, Y6, Y4
-	VPADDQ      64(CX), Y4, Y6
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y15, Y12, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y15, Y12, Y7
+	VPADDQ      Y5, Y6, Y5
+	VPADDQ      Y4, Y7, Y4
+	VPADDQ      (CX), Y4, Y6
 	VPADDQ      Y4, Y4, Y7
 	VPADDQ      Y6, Y7, Y6
 	VPSLLQ      $0x04, Y4, Y4
 	VPADDQ      Y6, Y4, Y4
-	VPADDQ      Y0, Y5, Y0
-	VPADDQ      Y5, Y5, Y6
-	VPADDQ      Y0, Y6, Y0
+	VMOVAPD     Y1, Y6
+	VFMADD231PD Y15, Y14, Y6
+	VSUBPD      Y8, Y6, Y7
+	VFMSUB231PD Y15, Y14, Y7
+	VPADDQ      Y5, Y7, Y5
+	VPADDQ      32(CX), Y5, Y7
+	VPADDQ      Y5, Y5, Y8
+	VPADDQ      Y7, Y8, Y7
 	VPSLLQ      $0x04, Y5, Y5
-	VPADDQ      Y0, Y5, Y0
-	VPADDQ      constantabc3ffffffffffc7<>+0(SB), Y1, Y1
-	VPADDQ      constant582bffffffffffd9<>+0(SB), Y2, Y2
-	VPADDQ      constant493ffffffffffe2<>+0(SB), Y3, Y3
-	VPADDQ      constantb0fbffffffffffeb<>+0(SB), Y4, Y4
-	VPADDQ      constant5d63fffffffffff4<>+0(SB), Y0, Y0
-	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
-	VPAND       Y5, Y1, Y6
-	VPSRLQ      $0x33, Y0, Y7
-	VPMULUDQ    constant13<>+0(SB), Y7, Y7
-	VPADDQ      Y6, Y7, Y6
-	VPAND       Y2, Y5, Y7
-	VPSRLQ      $0x33, Y1, Y1
-	VPADDQ      Y7, Y1, Y1
-	VPAND       Y3, Y5, Y7
+	VPADDQ      Y7, Y5, Y5
+	VPADDQ      Y0, Y6, Y0
+	VPADDQ      Y6, Y6, Y7
+	VPADDQ      Y0, Y7, Y0
+	VPSLLQ      $0x04, Y6, Y6
+	VPADDQ      Y0, Y6, Y0
+	VPADDQ      constant3443ffffffffffc7<>+0(SB), Y2, Y2
+	VPADDQ      constantfb2bffffffffffd9<>+0(SB), Y3, Y3
+	VPADDQ      constantc213ffffffffffe2<>+0(SB), Y4, Y4
+	VPADDQ      constant88fbffffffffffeb<>+0(SB), Y5, Y5
+	VPADDQ      constant4fe3fffffffffff4<>+0(SB), Y0, Y0
+	VMOVDQU     constant4007ffffffffffff<>+0(SB), Y6
+	VPAND       Y6, Y2, Y7
+	VPSRLQ      $0x33, Y0, Y8
+	VPMULUDQ    constant13<>+0(SB), Y8, Y8
+	VPADDQ      Y7, Y8, Y7
+	VSUBPD      constant4004000000009800<>+0(SB), Y7, Y7
+	VPAND       Y3, Y6, Y8
 	VPSRLQ      $0x33, Y2, Y2
-	VPADDQ      Y7, Y2, Y2
-	VPAND       Y4, Y5, Y7
+	VPADDQ      Y8, Y2, Y2
+	VMOVDQU     constant4004000000000800<>+0(SB), Y8
+	VSUBPD      Y8, Y2, Y2
+	VPAND       Y4, Y6, Y9
 	VPSRLQ      $0x33, Y3, Y3
-	VPADDQ      Y7, Y3, Y3
-	VPAND       Y0, Y5, Y0
+	VPADDQ      Y9, Y3, Y3
+	VSUBPD      Y8, Y3, Y3
+	VPAND       Y5, Y6, Y9
 	VPSRLQ      $0x33, Y4, Y4
-	VPADDQ      Y0, Y4, Y0
-	VMOVDQU     constant4330000000000000<>+0(SB), Y4
-	VPADDQ      Y4, Y6, Y6
-	VMOVDQU     constant4334000000000000<>+0(SB), Y7
-	VSUBPD      Y7, Y6, Y6
-	VPADDQ      Y4, Y1, Y1
-	VSUBPD      Y7, Y1, Y1
-	VPADDQ      Y4, Y2, Y2
-	VSUBPD      Y7, Y2, Y2
-	VPADDQ      Y4, Y3, Y3
-	VSUBPD      Y7, Y3, Y3
-	VPADDQ      Y4, Y0, Y0
-	VSUBPD      Y7, Y0, Y0
-	VMOVDQU     (AX), Y8
-	VPADDQ      Y4, Y8, Y8
-	VSUBPD      Y4, Y8, Y8
-	VMOVAPD     constant4668000000000000<>+0(SB), Y9
-	VFMADD231PD Y8, Y6, Y9
-	VSUBPD      constant4668000000000003<>+0(SB), Y9, Y10
-	VFMSUB231PD Y8, Y6, Y10
+	VPADDQ      Y9, Y4, Y4
+	VSUBPD      Y8, Y4, Y4
+	VPAND       Y0, Y6, Y0
+	VPSRLQ      $0x33, Y5, Y5
+	VPADDQ      Y0, Y5, Y0
+	VSUBPD      Y8, Y0, Y0
+	VMOVDQU     (AX), Y5
+	VPADDQ      Y1, Y5, Y5
+	VSUBPD      Y1, Y5, Y5
+	VMOVAPD     constant4008000000000000<>+0(SB), Y9
+	VFMADD231PD Y5, Y7, Y9
+	VSUBPD      constant4008000000000003<>+0(SB), Y9, Y10
+	VFMSUB231PD Y5, Y7, Y10
 	VMOVDQU     64(AX), Y11
-	VPADDQ      Y4, Y11, Y11
-	VSUBPD      Y4, Y11, Y11
-	VMOVDQU     constant4668000000000000<>+0(SB), Y12
+	VPADDQ      Y1, Y11, Y11
+	VSUBPD      Y1, Y11, Y11
+	VMOVDQU     constant4008000000000000<>+0(SB), Y12
 	VMOVAPD     Y12, Y13
-	VFMADD231PD Y8, Y1, Y13
-	VMOVDQU     constant4668000000000003<>+0(SB), Y14
+	VFMADD231PD Y5, Y2, Y13
+	VMOVDQU     constant4008000000000003<>+0(SB), Y14
 	VSUBPD      Y14, Y13, Y15
-	VFMSUB231PD Y8, Y1, Y15
+	VFMSUB231PD Y5, Y2, Y15
 	VPADDQ      Y9, Y15, Y9
 	VMOVAPD     Y12, Y15
-	VFMADD231PD Y11, Y6, Y15
-	VSUBPD      Y14, Y15, Y7
-	VFMSUB231PD Y11, Y6, Y7
+	VFMADD231PD Y11, Y7, Y15
+	VSUBPD      Y14, Y15, Y8
+	VFMSUB231PD Y11, Y7, Y8
 	VPADDQ      Y13, Y15, Y13
-	VPADDQ      Y9, Y7, Y7
+	VPADDQ      Y9, Y8, Y8
 	VMOVDQU     128(AX), Y9
-	VPADDQ      Y4, Y9, Y9
-	VSUBPD      Y4, Y9, Y9
+	VPADDQ      Y1, Y9, Y9
+	VSUBPD      Y1, Y9, Y9
 	VMOVAPD     Y12, Y15
-	VFMADD231PD Y8, Y2, Y15
-	VSUBPD      Y14, Y15, Y5
-	VFMSUB231PD Y8, Y2, Y5
-	VPADDQ      Y13, Y5, Y5
+	VFMADD231PD Y5, Y3, Y15
+	VSUBPD      Y14, Y15, Y6
+	VFMSUB231PD Y5, Y3, Y6
+	VPADDQ      Y13, Y6, Y6
 	VMOVAPD     Y12, Y13
-	VFMADD231PD Y11, Y1, Y13
-	VMOVDQU     Y7, (CX)
-	VSUBPD      Y14, Y13, Y7
-	VFMSUB231PD Y11, Y1, Y7
+	VFMADD231PD Y11, Y2, Y13
+	VMOVDQU     Y8, (CX)
+	VSUBPD      Y14, Y13, Y8
+	VFMSUB231PD Y11, Y2, Y8
 	VPADDQ      Y15, Y13, Y13
-	VPADDQ      Y5, Y7, Y5
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y9, Y6, Y7
-	VSUBPD      Y14, Y7, Y15
-	VFMSUB231PD Y9, Y6, Y15
-	VPADDQ      Y13, Y7, Y7
-	VPADDQ      Y5, Y15, Y5
-	VMOVDQU     192(AX), Y13
-	VPADDQ      Y4, Y13, Y13
-	VSUBPD      Y4, Y13, Y13
-	VMOVAPD     Y12, Y15
-	VFMADD231PD Y8, Y3, Y15
-	VMOVDQU     Y5, 32(CX)
-	VSUBPD      Y14, Y15, Y5
-	VFMSUB231PD Y8, Y3, Y5
-	VPADDQ      Y7, Y5, Y5
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y11, Y2, Y7
-	VMOVDQU     Y10, 64(CX)
-	VSUBPD      Y14, Y7, Y10
-	VFMSUB231PD Y11, Y2, Y10
-	VPADDQ      Y15, Y7, Y7
-	VPADDQ      Y5, Y10, Y5
-	VMOVAPD     Y12, Y10
-	VFMADD231PD Y9, Y1, Y10
-	VSUBPD      Y14, Y10, Y15
-	VFMSUB231PD Y9, Y1, Y15
-	VPADDQ      Y7, Y10, Y7
-	VPADDQ      Y5, Y15, Y5
-	VMOVAPD     Y12, Y10
-	VFMADD231PD Y13, Y6, Y10
-	VSUBPD      Y14, Y10, Y15
-	VFMSUB231PD Y13, Y6, Y15
-	VPADDQ      Y7, Y10, Y7
-	VPADDQ      Y5, Y15, Y5
-	VMOVDQU     256(AX), Y10
-	VPADDQ      Y4, Y10, Y10
-	VSUBPD      Y4, Y10, Y10
-	VMOVAPD     Y12, Y15
-	VFMADD231PD Y8, Y0, Y15
-	VSUBPD      Y14, Y15, Y4
-	VFMSUB231PD Y8, Y0, Y4
-	VPADDQ      Y7, Y4, Y4
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y11, Y3, Y7
-	VSUBPD      Y14, Y7, Y8
-	VFMSUB231PD Y11, Y3, Y8
-	VPADDQ      Y15, Y7, Y7
-	VPADDQ      Y4, Y8, Y4
-	VMOVAPD     Y12, Y8
-	VFMADD231PD Y9, Y2, Y8
-	VSUBPD      Y14, Y8, Y15
-	VFMSUB231PD Y9, Y2, Y15
-	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y4, Y15, Y4
-	VMOVAPD     Y12, Y8
-	VFMADD231PD Y13, Y1, Y8
-	VSUBPD      Y14, Y8, Y15
-	VFMSUB231PD Y13, Y1, Y15
-	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y4, Y15, Y4
-	VMOVAPD     Y12, Y8
-	VFMADD231PD Y10, Y6, Y8
-	VSUBPD      Y14, Y8, Y15
-	VFMSUB231PD Y10, Y6, Y15
-	VPADDQ      Y7, Y8, Y6
-	VPADDQ      Y4, Y15, Y4
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y11, Y0, Y7
-	VSUBPD      Y14, Y7, Y8
-	VFMSUB231PD Y11, Y0, Y8
 	VPADDQ      Y6, Y8, Y6
 	VMOVAPD     Y12, Y8
-	VFMADD231PD Y9, Y3, Y8
-	VSUBPD      Y14, Y8, Y11
-	VFMSUB231PD Y9, Y3, Y11
-	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y6, Y11, Y6
+	VFMADD231PD Y9, Y7, Y8
+	VSUBPD      Y14, Y8, Y15
+	VFMSUB231PD Y9, Y7, Y15
+	VPADDQ      Y13, Y8, Y8
+	VPADDQ      Y6, Y15, Y6
+	VMOVDQU     192(AX), Y13
+	VPADDQ      Y1, Y13, Y13
+	VSUBPD      Y1, Y13, Y13
+	VMOVAPD     Y12, Y15
+	VFMADD231PD Y5, Y4, Y15
+	VMOVDQU     Y6, 32(CX)
+	VSUBPD      Y14, Y15, Y6
+	VFMSUB231PD Y5, Y4, Y6
+	VPADDQ      Y8, Y6, Y6
 	VMOVAPD     Y12, Y8
-	VFMADD231PD Y13, Y2, Y8
-	VSUBPD      Y14, Y8, Y11
-	VFMSUB231PD Y13, Y2, Y11
-	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y6, Y11, Y6
+	VFMADD231PD Y11, Y3, Y8
+	VMOVDQU     Y10, 64(CX)
+	VSUBPD      Y14, Y8, Y10
+	VFMSUB231PD Y11, Y3, Y10
+	VPADDQ      Y15, Y8, Y8
+	VPADDQ      Y6, Y10, Y6
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y9, Y2, Y10
+	VSUBPD      Y14, Y10, Y15
+	VFMSUB231PD Y9, Y2, Y15
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y6, Y15, Y6
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y13, Y7, Y10
+	VSUBPD      Y14, Y10, Y15
+	VFMSUB231PD Y13, Y7, Y15
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y6, Y15, Y6
+	VMOVDQU     256(AX), Y10
+	VPADDQ      Y1, Y10, Y10
+	VSUBPD      Y1, Y10, Y1
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y5, Y0, Y10
+	VSUBPD      Y14, Y10, Y15
+	VFMSUB231PD Y5, Y0, Y15
+	VPADDQ      Y8, Y15, Y5
 	VMOVAPD     Y12, Y8
-	VFMADD231PD Y10, Y1, Y8
-	VSUBPD      Y14, Y8, Y11
-	VFMSUB231PD Y10, Y1, Y11
-	VPADDQ      Y7, Y8, Y1
-	VPADDQ      Y6, Y11, Y6
-	VPADDQ      64(CX), Y6, Y7
-	VPADDQ      Y6, Y6, Y8
-	VPADDQ      Y7, Y8, Y7
-	VPSLLQ      $0x04, Y6, Y6
-	VPADDQ      Y7, Y6, Y6
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y9, Y0, Y7
-	VSUBPD      Y14, Y7, Y8
-	VFMSUB231PD Y9, Y0, Y8
-	VPADDQ      Y1, Y8, Y1
+	VFMADD231PD Y11, Y4, Y8
+	VSUBPD      Y14, Y8, Y15
+	VFMSUB231PD Y11, Y4, Y15
+	VPADDQ      Y10, Y8, Y8
+	VPADDQ      Y5, Y15, Y5
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y9, Y3, Y10
+	VSUBPD      Y14, Y10, Y15
+	VFMSUB231PD Y9, Y3, Y15
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y5, Y15, Y5
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y13, Y2, Y10
+	VSUBPD      Y14, Y10, Y15
+	VFMSUB231PD Y13, Y2, Y15
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y5, Y15, Y5
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y1, Y7, Y10
+	VSUBPD      Y14, Y10, Y15
+	VFMSUB231PD Y1, Y7, Y15
+	VPADDQ      Y8, Y10, Y7
+	VPADDQ      Y5, Y15, Y5
 	VMOVAPD     Y12, Y8
-	VFMADD231PD Y13, Y3, Y8
-	VSUBPD      Y14, Y8, Y9
-	VFMSUB231PD Y13, Y3, Y9
-	VPADDQ      Y7, Y8, Y7
-	VPADDQ      Y1, Y9, Y1
+	VFMADD231PD Y11, Y0, Y8
+	VSUBPD      Y14, Y8, Y10
+	VFMSUB231PD Y11, Y0, Y10
+	VPADDQ      Y7, Y10, Y7
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y9, Y4, Y10
+	VSUBPD      Y14, Y10, Y11
+	VFMSUB231PD Y9, Y4, Y11
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y7, Y11, Y7
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y13, Y3, Y10
+	VSUBPD      Y14, Y10, Y11
+	VFMSUB231PD Y13, Y3, Y11
+	VPADDQ      Y8, Y10, Y8
+	VPADDQ      Y7, Y11, Y7
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y1, Y2, Y10
+	VSUBPD      Y14, Y10, Y11
+	VFMSUB231PD Y1, Y2, Y11
+	VPADDQ      Y8, Y10, Y2
+	VPADDQ      Y7, Y11, Y7
+	VPADDQ      64(CX), Y7, Y8
+	VPADDQ      Y7, Y7, Y10
+	VPADDQ      Y8, Y10, Y8
+	VPSLLQ      $0x04, Y7, Y7
+	VPADDQ      Y8, Y7, Y7
 	VMOVAPD     Y12, Y8
-	VFMADD231PD Y10, Y2, Y8
-	VSUBPD      Y14, Y8, Y9
-	VFMSUB231PD Y10, Y2, Y9
-	VPADDQ      Y7, Y8, Y2
-	VPADDQ      Y1, Y9, Y1
-	VPADDQ      (CX), Y1, Y7
-	VPADDQ      Y1, Y1, Y8
-	VPADDQ      Y7, Y8, Y7
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y7, Y1, Y1
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y13, Y0, Y7
-	VSUBPD      Y14, Y7, Y8
-	VFMSUB231PD Y13, Y0, Y8
-	VPADDQ      Y2, Y8, Y2
-	VMOVAPD     Y12, Y8
-	VFMADD231PD Y10, Y3, Y8
-	VSUBPD      Y14, Y8, Y9
-	VFMSUB231PD Y10, Y3, Y9
-	VPADDQ      Y7, Y8, Y3
-	VPADDQ      Y2, Y9, Y2
-	VPADDQ      32(CX), Y2, Y7
-	VPADDQ      Y2, Y2, Y8
-	VPADDQ      Y7, Y8, Y7
+	VFMADD231PD Y9, Y0, Y8
+	VSUBPD      Y14, Y8, Y10
+	VFMSUB231PD Y9, Y0, Y10
+	VPADDQ      Y2, Y10, Y2
+	VMOVAPD     Y12, Y9
+	VFMADD231PD Y13, Y4, Y9
+	VSUBPD      Y14, Y9, Y10
+	VFMSUB231PD Y13, Y4, Y10
+	VPADDQ      Y8, Y9, Y8
+	VPADDQ      Y2, Y10, Y2
+	VMOVAPD     Y12, Y9
+	VFMADD231PD Y1, Y3, Y9
+	VSUBPD      Y14, Y9, Y10
+	VFMSUB231PD Y1, Y3, Y10
+	VPADDQ      Y8, Y9, Y3
+	VPADDQ      Y2, Y10, Y2
+	VPADDQ      (CX), Y2, Y8
+	VPADDQ      Y2, Y2, Y9
+	VPADDQ      Y8, Y9, Y8
 	VPSLLQ      $0x04, Y2, Y2
-	VPADDQ      Y7, Y2, Y2
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y10, Y0, Y7
-	VSUBPD      Y14, Y7, Y8
-	VFMSUB231PD Y10, Y0, Y8
-	VPADDQ      Y3, Y8, Y0
-	VPADDQ      Y5, Y0, Y3
-	VPADDQ      Y0, Y0, Y5
-	VPADDQ      Y3, Y5, Y3
+	VPADDQ      Y8, Y2, Y2
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y13, Y0, Y8
+	VSUBPD      Y14, Y8, Y9
+	VFMSUB231PD Y13, Y0, Y9
+	VPADDQ      Y3, Y9, Y3
+	VMOVAPD     Y12, Y9
+	VFMADD231PD Y1, Y4, Y9
+	VSUBPD      Y14, Y9, Y10
+	VFMSUB231PD Y1, Y4, Y10
+	VPADDQ      Y8, Y9, Y4
+	VPADDQ      Y3, Y10, Y3
+	VPADDQ      32(CX), Y3, Y8
+	VPADDQ      Y3, Y3, Y9
+	VPADDQ      Y8, Y9, Y8
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y8, Y3, Y3
+	VMOVAPD     Y12, Y8
+	VFMADD231PD Y1, Y0, Y8
+	VSUBPD      Y14, Y8, Y9
+	VFMSUB231PD Y1, Y0, Y9
+	VPADDQ      Y4, Y9, Y0
+	VPADDQ      Y6, Y0, Y1
+	VPADDQ      Y0, Y0, Y4
+	VPADDQ      Y1, Y4, Y1
 	VPSLLQ      $0x04, Y0, Y0
-	VPADDQ      Y3, Y0, Y0
-	VPADDQ      Y4, Y7, Y3
-	VPADDQ      Y7, Y7, Y4
-	VPADDQ      Y3, Y4, Y3
-	VPSLLQ      $0x04, Y7, Y4
-	VPADDQ      Y3, Y4, Y3
-	VPADDQ      constantaa47fffffffffee3<>+0(SB), Y6, Y4
-	VPADDQ      constant56f7ffffffffffa9<>+0(SB), Y1, Y1
-	VPADDQ      constant3a7ffffffffffbb<>+0(SB), Y2, Y2
-	VPADDQ      constantb057ffffffffffcd<>+0(SB), Y0, Y0
-	VPADDQ      constant5d07ffffffffffdf<>+0(SB), Y3, Y3
+	VPADDQ      Y1, Y0, Y0
+	VPADDQ      Y5, Y8, Y1
+	VPADDQ      Y8, Y8, Y4
+	VPADDQ      Y1, Y4, Y1
+	VPSLLQ      $0x04, Y8, Y4
+	VPADDQ      Y1, Y4, Y1
+	VPADDQ      constantf2c7fffffffffee3<>+0(SB), Y7, Y4
+	VPADDQ      constantb9f7ffffffffffa9<>+0(SB), Y2, Y2
+	VPADDQ      constant8127ffffffffffbb<>+0(SB), Y3, Y3
+	VPADDQ      constant4857ffffffffffcd<>+0(SB), Y0, Y0
+	VPADDQ      constantf87ffffffffffdf<>+0(SB), Y1, Y1
 	VPERMQ      $0xf0, Y4, Y5
-	VPERMQ      $0xf0, Y1, Y6
-	VPERMQ      $0xf0, Y2, Y7
+	VPERMQ      $0xf0, Y2, Y6
+	VPERMQ      $0xf0, Y3, Y7
 	VPERMQ      $0xf0, Y0, Y8
-	VPERMQ      $0xf0, Y3, Y9
+	VPERMQ      $0xf0, Y1, Y9
 	VPERMQ      $0xa5, Y4, Y4
-	VPERMQ      $0xa5, Y1, Y1
 	VPERMQ      $0xa5, Y2, Y2
-	VPERMQ      $0xa5, Y0, Y0
 	VPERMQ      $0xa5, Y3, Y3
+	VPERMQ      $0xa5, Y0, Y0
+	VPERMQ      $0xa5, Y1, Y1
 	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y5, Y10
 	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y6, Y11
 	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y7, Y13
 	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y8, Y15
 	VPAND       lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB), Y9, Y14
 	VPADDQ      Y4, Y10, Y4
-	VPADDQ      Y1, Y11, Y1
-	VPADDQ      Y2, Y13, Y2
+	VPADDQ      Y2, Y11, Y2
+	VPADDQ      Y3, Y13, Y3
 	VPADDQ      Y0, Y15, Y0
-	VPADDQ      Y3, Y14, Y3
+	VPADDQ      Y1, Y14, Y1
 	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y5, Y5
 	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y6, Y6
 	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y7, Y7
 	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y8, Y8
 	VPAND       lanesffffffffffffffff_0_ffffffffffffffff_0<>+0(SB), Y9, Y9
 	VPSUBQ      Y5, Y4, Y4
-	VPSUBQ      Y6, Y1, Y1
+	VPSUBQ      Y6, Y2, Y2
+	VPSUBQ      Y7, Y3, Y3
+	VPSUBQ      Y8, Y0, Y0
+	VPSUBQ      Y9, Y1, Y1
+	VPADDQ      constant4803ffffffffed00<>+0(SB), Y4, Y4
+	VMOVDQU     constant4803ffffffffff00<>+0(SB), Y5
+	VPADDQ      Y5, Y2, Y2
+	VPADDQ      Y5, Y3, Y3
+	VPADDQ      Y5, Y0, Y0
+	VPADDQ      Y5, Y1, Y1
+	VMOVDQU     constant4007ffffffffffff<>+0(SB), Y5
+	VPAND       Y5, Y4, Y6
+	VPSRLQ      $0x33, Y1, Y7
+	VPMULUDQ    constant13<>+0(SB), Y7, Y7
+	VPADDQ      Y6, Y7, Y6
+	VSUBPD      constant4004000000009800<>+0(SB), Y6, Y6
+	VPAND       Y2, Y5, Y7
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
+	VMOVDQU     constant4004000000000800<>+0(SB), Y7
+	VSUBPD      Y7, Y4, Y4
+	VPAND       Y3, Y5, Y8
+	VPSRLQ      $0x33, Y2, Y2
+	VPADDQ      Y8, Y2, Y2
+	VSUBPD      Y7, Y2, Y2
+	VPAND       Y0, Y5, Y8
+	VPSRLQ      $0x33, Y3, Y3
+	VPADDQ      Y8, Y3, Y3
+	VSUBPD      Y7, Y3, Y3
+	VPAND       Y1, Y5, Y1
+	VPSRLQ      $0x33, Y0, Y0
+	VPADDQ      Y1, Y0, Y0
+	VSUBPD      Y7, Y0, Y0
+	VPERMQ      $0x2c, Y6, Y1
+	VPERMQ      $0x2c, Y4, Y5
+	VPERMQ      $0x2c, Y2, Y7
+	VPERMQ      $0x2c, Y3, Y8
+	VPERMQ      $0x2c, Y0, Y9
+	VPERMQ      $0x76, Y6, Y6
+	VPERMQ      $0x76, Y4, Y4
+	VPERMQ      $0x76, Y2, Y2
+	VPERMQ      $0x76, Y3, Y3
+	VPERMQ      $0x76, Y0, Y0
+	VMOVAPD     Y12, Y10
+	VFMADD231PD Y1, Y6, Y10
+	VMOVDQU     constant4008000000000003<>+0(SB), Y11
+	VSUBPD      Y11, Y10, Y13
+	VFMSUB231PD Y1, Y6, Y13
+	VMOVAPD     Y12, Y14
+	VFMADD231PD Y1, Y4, Y14
+	VSUBPD      Y11, Y14, Y15
+	VFMSUB231PD Y1, Y4, Y15
+	VMOVDQU     Y13, (CX)
+	VMOVAPD     Y14, Y13
+	VFMADD231PD Y5, Y6, Y13
+	VSUBPD      Y14, Y13, Y14
+	VFMSUB231PD Y5, Y6, Y14
+	VADDPD      Y15, Y14, Y14
+	VPADDQ      Y10, Y14, Y10
+	VMOVAPD     Y12, Y14
+	VFMADD231PD Y1, Y2, Y14
+	VSUBPD      Y11, Y14, Y15
+	VFMSUB231PD Y1, Y2, Y15
+	VMOVDQU     Y10, 32(CX)
+	VMOVAPD     Y14, Y10
+	VFMADD231PD Y5, Y4, Y10
+	VSUBPD      Y14, Y10, Y14
+	VFMSUB231PD Y5, Y4, Y14
+	VADDPD      Y15, Y14, Y14
+	VPADDQ      Y13, Y14, Y13
+	VMOVAPD     Y12, Y14
+	VFMADD231PD Y7, Y6, Y14
+	VSUBPD      Y11, Y14, Y15
+	VFMSUB231PD Y7, Y6, Y15
+	VPADDQ      Y10, Y14, Y10
+	VPADDQ      Y13, Y15, Y13
+	VMOVAPD     Y12, Y14
+	VFMADD231PD Y1, Y3, Y14
+	VSUBPD      Y11, Y14, Y15
+	VFMSUB231PD Y1, Y3, Y15
+	VMOVDQU     Y13, 64(CX)
+	VMOVAPD     Y14, Y13
+	VFMADD231PD Y5, Y2, Y13
+	VSUBPD      Y14, Y13, Y14
+	VFMSUB231PD Y5, Y2, Y14
+	VADDPD      Y15, Y14, Y14
+	VPADDQ      Y10, Y14, Y10
+	VMOVAPD     Y12, Y14
+	VFMADD231PD Y7, Y4, Y14
+	VSUBPD      Y11, Y14, Y15
+	VFMSUB231PD Y7, Y4, Y15
+	VMOVDQU     Y9, 96(CX)
+	VMOVAPD     Y14, Y9
+	VFMADD231PD Y8, Y6, Y9
+	VSUBPD      Y14, Y9, Y14
+	VFMSUB231PD Y8, Y6, Y14
+	VADDPD      Y15, Y14, Y14
+	VPADDQ      Y13, Y9, Y9
+	VPADDQ      Y10, Y14, Y10
+	VMOVAPD     Y12, Y13
+	VFMADD231PD Y1, Y0, Y13
+	VSUBPD      Y11, Y13, Y14
+	VFMSUB231PD Y1, Y0, Y14
+	VMOVAPD     Y13, Y1
+	VFMADD231PD Y5, Y3, Y1
+	VSUBPD      Y13, Y1, Y13
+	VFMSUB231PD Y5, Y3, Y13
+	VADDPD      Y14, Y13, Y13
+	VPADDQ      Y9, Y13, Y9
+	VMOVAPD     Y12, Y13
+	VFMADD231PD Y7, Y2, Y13
+	VSUBPD      Y11, Y13, Y14
+	VFMSUB231PD Y7, Y2, Y14
+	VMOVAPD     Y13, Y15
+	VFMADD231PD Y8, Y4, Y15
+	VSUBPD      Y13, Y15, Y13
+	VFMSUB231PD Y8, Y4, Y13
+	VADDPD      Y14, Y13, Y13
+	VPADDQ      Y1, Y15, Y1
+	VPADDQ      Y9, Y13, Y9
+	VMOVAPD     Y12, Y13
+	VMOVDQU     96(CX), Y14
+	VFMADD231PD Y14, Y6, Y13
+	VSUBPD      Y11, Y13, Y15
+	VFMSUB231PD Y14, Y6, Y15
+	VPADDQ      Y1, Y13, Y1
+	VPADDQ      Y9, Y15, Y6
+	VMOVAPD     Y12, Y9
+	VFMADD231PD Y5, Y0, Y9
+	VSUBPD      Y11, Y9, Y13
+	VFMSUB231PD Y5, Y0, Y13
+	VMOVAPD     Y9, Y5
+	VFMADD231PD Y7, Y3, Y5
+	VSUBPD      Y9, Y5, Y9
+	VFMSUB231PD Y7, Y3, Y9
+	VADDPD      Y13, Y9, Y9
+	VPADDQ      Y1, Y9, Y1
+	VMOVAPD     Y12, Y9
+	VFMADD231PD Y8, Y2, Y9
+	VSUBPD      Y11, Y9, Y13
+	VFMSUB231PD Y8, Y2, Y13
+	VMOVAPD     Y9, Y15
+	VFMADD231PD Y14, Y4, Y15
+	VSUBPD      Y9, Y15, Y9
+	VFMSUB231PD Y14, Y4, Y9
+	VADDPD      Y13, Y9, Y9
+	VPADDQ      Y5, Y15, Y4
+	VPADDQ      Y1, Y9, Y1
+	VPADDQ      (CX), Y1, Y5
+	VPADDQ      Y1, Y1, Y9
+	VPADDQ      Y5, Y9, Y5
+	VPSLLQ      $0x04, Y1, Y1
+	VPADDQ      Y5, Y1, Y1
+	VMOVAPD     Y12, Y5
+	VFMADD231PD Y7, Y0, Y5
+	VSUBPD      Y11, Y5, Y9
+	VFMSUB231PD Y7, Y0, Y9
+	VMOVAPD     Y5, Y7
+	VFMADD231PD Y8, Y3, Y7
+	VSUBPD      Y5, Y7, Y5
+	VFMSUB231PD Y8, Y3, Y5
+	VADDPD      Y9, Y5, Y5
+	VPADDQ      Y4, Y5, Y4
+	VMOVAPD     Y12, Y5
+	VFMADD231PD Y14, Y2, Y5
+	VSUBPD      Y11, Y5, Y9
+	VFMSUB231PD Y14, Y2, Y9
+	VPADDQ      Y7, Y5, Y2
+	VPADDQ      Y4, Y9, Y4
+	VPADDQ      32(CX), Y4, Y5
+	VPADDQ      Y4, Y4, Y7
+	VPADDQ      Y5, Y7, Y5
+	VPSLLQ      $0x04, Y4, Y4
+	VPADDQ      Y5, Y4, Y4
+	VMOVAPD     Y12, Y5
+	VFMADD231PD Y8, Y0, Y5
+	VSUBPD      Y11, Y5, Y7
+	VFMSUB231PD Y8, Y0, Y7
+	VMOVAPD     Y5, Y8
+	VFMADD231PD Y14, Y3, Y8
+	VSUBPD      Y5, Y8, Y5
+	VFMSUB231PD Y14, Y3, Y5
+	VADDPD      Y7, Y5, Y5
+	VPADDQ      Y2, Y5, Y2
+	VPADDQ      64(CX), Y2, Y3
+	VPADDQ      Y2, Y2, Y5
+	VPADDQ      Y3, Y5, Y3
+	VPSLLQ      $0x04, Y2, Y2
+	VPADDQ      Y3, Y2, Y2
+	VMOVAPD     Y12, Y3
+	VFMADD231PD Y14, Y0, Y3
+	VSUBPD      Y11, Y3, Y5
+	VFMSUB231PD Y14, Y0, Y5
+	VPADDQ      Y8, Y5, Y0
+	VPADDQ      Y10, Y0, Y5
+	VPADDQ      Y0, Y0, Y7
+	VPADDQ      Y5, Y7, Y5
+	VPSLLQ      $0x04, Y0, Y0
+	VPADDQ      Y5, Y0, Y0
+	VPADDQ      Y6, Y3, Y5
+	VPADDQ      Y3, Y3, Y6
+	VPADDQ      Y5, Y6, Y5
+	VPSLLQ      $0x04, Y3, Y3
+	VPADDQ      Y5, Y3, Y3
+	VPADDQ      constant7b47ffffffffff55<>+0(SB), Y1, Y1
+	VPADDQ      constantfb67ffffffffffc1<>+0(SB), Y4, Y4
+	VPADDQ      constant422fffffffffffcf<>+0(SB), Y2, Y2
+	VPADDQ      constantc24fffffffffffdc<>+0(SB), Y0, Y0
+	VPADDQ      constant917ffffffffffea<>+0(SB), Y3, Y3
+	VPERMQ      $0x00, Y1, Y5
+	VPERMQ      $0x00, Y4, Y6
+	VPERMQ      $0x00, Y2, Y7
+	VPERMQ      $0x00, Y0, Y8
+	VPERMQ      $0x00, Y3, Y9
+	VPERMQ      $0xe5, Y1, Y1
+	VPERMQ      $0xe5, Y4, Y4
+	VPERMQ      $0xe5, Y2, Y2
+	VPERMQ      $0xe5, Y0, Y0
+	VPERMQ      $0xe5, Y3, Y3
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y5, Y10
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y6, Y11
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y7, Y12
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y8, Y13
+	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y9, Y14
+	VPADDQ      Y1, Y10, Y1
+	VPADDQ      Y4, Y11, Y4
+	VPADDQ      Y2, Y12, Y2
+	VPADDQ      Y0, Y13, Y0
+	VPADDQ      Y3, Y14, Y3
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y5, Y5
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y6, Y6
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y7, Y7
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y8, Y8
+	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y9, Y9
+	VPSUBQ      Y5, Y1, Y1
+	VPSUBQ      Y6, Y4, Y4
 	VPSUBQ      Y7, Y2, Y2
 	VPSUBQ      Y8, Y0, Y0
 	VPSUBQ      Y9, Y3, Y3
-	VPADDQ      constant803ffffffffed00<>+0(SB), Y4, Y4
-	VMOVDQU     constant803ffffffffff00<>+0(SB), Y5
-	VPADDQ      Y5, Y1, Y1
+	VPADDQ      constant3fffffffffff680<>+0(SB), Y1, Y1
+	VMOVDQU     constant3ffffffffffff80<>+0(SB), Y5
+	VPADDQ      Y5, Y4, Y4
 	VPADDQ      Y5, Y2, Y2
 	VPADDQ      Y5, Y0, Y0
 	VPADDQ      Y5, Y3, Y3
 	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
-	VPAND       Y5, Y4, Y6
+	VPAND       Y5, Y1, Y6
 	VPSRLQ      $0x33, Y3, Y7
 	VPMULUDQ    constant13<>+0(SB), Y7, Y7
 	VPADDQ      Y6, Y7, Y6
-	VPAND       Y1, Y5, Y7
-	VPSRLQ      $0x33, Y4, Y4
-	VPADDQ      Y7, Y4, Y4
-	VPAND       Y2, Y5, Y7
+	VPAND       Y4, Y5, Y7
 	VPSRLQ      $0x33, Y1, Y1
 	VPADDQ      Y7, Y1, Y1
+	VPAND       Y2, Y5, Y7
+	VPSRLQ      $0x33, Y4, Y4
+	VPADDQ      Y7, Y4, Y4
 	VPAND       Y0, Y5, Y7
 	VPSRLQ      $0x33, Y2, Y2
 	VPADDQ      Y7, Y2, Y2
 	VPAND       Y3, Y5, Y3
 	VPSRLQ      $0x33, Y0, Y0
 	VPADDQ      Y3, Y0, Y0
-	VMOVDQU     constant4330000000000000<>+0(SB), Y3
-	VPADDQ      Y3, Y6, Y6
-	VMOVDQU     constant4334000000000000<>+0(SB), Y7
-	VSUBPD      Y7, Y6, Y6
-	VPADDQ      Y3, Y4, Y4
-	VSUBPD      Y7, Y4, Y4
-	VPADDQ      Y3, Y1, Y1
-	VSUBPD      Y7, Y1, Y1
-	VPADDQ      Y3, Y2, Y2
-	VSUBPD      Y7, Y2, Y2
-	VPADDQ      Y3, Y0, Y0
-	VSUBPD      Y7, Y0, Y0
-	VPERMQ      $0x2c, Y6, Y3
-	VPERMQ      $0x2c, Y4, Y7
-	VPERMQ      $0x2c, Y1, Y8
-	VPERMQ      $0x2c, Y2, Y9
-	VPERMQ      $0x2c, Y0, Y10
-	VPERMQ      $0x76, Y6, Y6
-	VPERMQ      $0x76, Y4, Y4
-	VPERMQ      $0x76, Y1, Y1
-	VPERMQ      $0x76, Y2, Y2
-	VPERMQ      $0x76, Y0, Y0
-	VMOVAPD     Y12, Y11
-	VFMADD231PD Y3, Y6, Y11
-	VMOVDQU     constant4668000000000003<>+0(SB), Y13
-	VSUBPD      Y13, Y11, Y14
-	VFMSUB231PD Y3, Y6, Y14
-	VMOVAPD     Y12, Y15
-	VFMADD231PD Y3, Y4, Y15
-	VSUBPD      Y13, Y15, Y5
-	VFMSUB231PD Y3, Y4, Y5
-	VMOVDQU     Y14, (CX)
-	VMOVAPD     Y15, Y14
-	VFMADD231PD Y7, Y6, Y14
-	VSUBPD      Y15, Y14, Y15
-	VFMSUB231PD Y7, Y6, Y15
-	VADDPD      Y5, Y15, Y15
-	VPADDQ      Y11, Y15, Y5
-	VMOVAPD     Y12, Y11
-	VFMADD231PD Y3, Y1, Y11
-	VSUBPD      Y13, Y11, Y15
-	VFMSUB231PD Y3, Y1, Y15
-	VMOVDQU     Y5, 32(CX)
-	VMOVAPD     Y11, Y5
-	VFMADD231PD Y7, Y4, Y5
-	VSUBPD      Y11, Y5, Y11
-	VFMSUB231PD Y7, Y4, Y11
-	VADDPD      Y15, Y11, Y11
-	VPADDQ      Y14, Y11, Y11
-	VMOVAPD     Y12, Y14
-	VFMADD231PD Y8, Y6, Y14
-	VSUBPD      Y13, Y14, Y15
-	VFMSUB231PD Y8, Y6, Y15
-	VPADDQ      Y5, Y14, Y5
-	VPADDQ      Y11, Y15, Y11
-	VMOVAPD     Y12, Y14
-	VFMADD231PD Y3, Y2, Y14
-	VSUBPD      Y13, Y14, Y15
-	VFMSUB231PD Y3, Y2, Y15
-	VMOVDQU     Y11, 64(CX)
-	VMOVAPD     Y14, Y11
-	VFMADD231PD Y7, Y1, Y11
-	VSUBPD      Y14, Y11, Y14
-	VFMSUB231PD Y7, Y1, Y14
-	VADDPD      Y15, Y14, Y14
-	VPADDQ      Y5, Y14, Y5
-	VMOVAPD     Y12, Y14
-	VFMADD231PD Y8, Y4, Y14
-	VSUBPD      Y13, Y14, Y15
-	VFMSUB231PD Y8, Y4, Y15
-	VMOVDQU     Y10, 96(CX)
-	VMOVAPD     Y14, Y10
-	VFMADD231PD Y9, Y6, Y10
-	VSUBPD      Y14, Y10, Y14
-	VFMSUB231PD Y9, Y6, Y14
-	VADDPD      Y15, Y14, Y14
-	VPADDQ      Y11, Y10, Y10
-	VPADDQ      Y5, Y14, Y5
-	VMOVAPD     Y12, Y11
-	VFMADD231PD Y3, Y0, Y11
-	VSUBPD      Y13, Y11, Y14
-	VFMSUB231PD Y3, Y0, Y14
-	VMOVAPD     Y11, Y3
-	VFMADD231PD Y7, Y2, Y3
-	VSUBPD      Y11, Y3, Y11
-	VFMSUB231PD Y7, Y2, Y11
-	VADDPD      Y14, Y11, Y11
-	VPADDQ      Y10, Y11, Y10
-	VMOVAPD     Y12, Y11
-	VFMADD231PD Y8, Y1, Y11
-	VSUBPD      Y13, Y11, Y14
-	VFMSUB231PD Y8, Y1, Y14
-	VMOVAPD     Y11, Y15
-	VFMADD231PD Y9, Y4, Y15
-	VSUBPD      Y11, Y15, Y11
-	VFMSUB231PD Y9, Y4, Y11
-	VADDPD      Y14, Y11, Y11
-	VPADDQ      Y3, Y15, Y3
-	VPADDQ      Y10, Y11, Y10
-	VMOVAPD     Y12, Y11
-	VMOVDQU     96(CX), Y14
-	VFMADD231PD Y14, Y6, Y11
-	VSUBPD      Y13, Y11, Y15
-	VFMSUB231PD Y14, Y6, Y15
-	VPADDQ      Y3, Y11, Y3
-	VPADDQ      Y10, Y15, Y6
-	VMOVAPD     Y12, Y10
-	VFMADD231PD Y7, Y0, Y10
-	VSUBPD      Y13, Y10, Y11
-	VFMSUB231PD Y7, Y0, Y11
-	VMOVAPD     Y10, Y7
-	VFMADD231PD Y8, Y2, Y7
-	VSUBPD      Y10, Y7, Y10
-	VFMSUB231PD Y8, Y2, Y10
-	VADDPD      Y11, Y10, Y10
-	VPADDQ      Y3, Y10, Y3
-	VMOVAPD     Y12, Y10
-	VFMADD231PD Y9, Y1, Y10
-	VSUBPD      Y13, Y10, Y11
-	VFMSUB231PD Y9, Y1, Y11
-	VMOVAPD     Y10, Y15
-	VFMADD231PD Y14, Y4, Y15
-	VSUBPD      Y10, Y15, Y10
-	VFMSUB231PD Y14, Y4, Y10
-	VADDPD      Y11, Y10, Y10
-	VPADDQ      Y7, Y15, Y4
-	VPADDQ      Y3, Y10, Y3
-	VPADDQ      (CX), Y3, Y7
-	VPADDQ      Y3, Y3, Y10
-	VPADDQ      Y7, Y10, Y7
-	VPSLLQ      $0x04, Y3, Y3
-	VPADDQ      Y7, Y3, Y3
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y8, Y0, Y7
-	VSUBPD      Y13, Y7, Y10
-	VFMSUB231PD Y8, Y0, Y10
-	VMOVAPD     Y7, Y8
-	VFMADD231PD Y9, Y2, Y8
-	VSUBPD      Y7, Y8, Y7
-	VFMSUB231PD Y9, Y2, Y7
-	VADDPD      Y10, Y7, Y7
-	VPADDQ      Y4, Y7, Y4
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y14, Y1, Y7
-	VSUBPD      Y13, Y7, Y10
-	VFMSUB231PD Y14, Y1, Y10
-	VPADDQ      Y8, Y7, Y1
-	VPADDQ      Y4, Y10, Y4
-	VPADDQ      32(CX), Y4, Y7
-	VPADDQ      Y4, Y4, Y8
-	VPADDQ      Y7, Y8, Y7
-	VPSLLQ      $0x04, Y4, Y4
-	VPADDQ      Y7, Y4, Y4
-	VMOVAPD     Y12, Y7
-	VFMADD231PD Y9, Y0, Y7
-	VSUBPD      Y13, Y7, Y8
-	VFMSUB231PD Y9, Y0, Y8
-	VMOVAPD     Y7, Y9
-	VFMADD231PD Y14, Y2, Y9
-	VSUBPD      Y7, Y9, Y7
-	VFMSUB231PD Y14, Y2, Y7
-	VADDPD      Y8, Y7, Y7
-	VPADDQ      Y1, Y7, Y1
-	VPADDQ      64(CX), Y1, Y2
-	VPADDQ      Y1, Y1, Y7
-	VPADDQ      Y2, Y7, Y2
-	VPSLLQ      $0x04, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	VMOVAPD     Y12, Y2
-	VFMADD231PD Y14, Y0, Y2
-	VSUBPD      Y13, Y2, Y7
-	VFMSUB231PD Y14, Y0, Y7
-	VPADDQ      Y9, Y7, Y0
-	VPADDQ      Y5, Y0, Y5
-	VPADDQ      Y0, Y0, Y7
-	VPADDQ      Y5, Y7, Y5
-	VPSLLQ      $0x04, Y0, Y0
-	VPADDQ      Y5, Y0, Y0
-	VPADDQ      Y6, Y2, Y5
-	VPADDQ      Y2, Y2, Y6
-	VPADDQ      Y5, Y6, Y5
-	VPSLLQ      $0x04, Y2, Y2
-	VPADDQ      Y5, Y2, Y2
-	VPADDQ      constant1747ffffffffff55<>+0(SB), Y3, Y3
-	VPADDQ      constanta27ffffffffffc1<>+0(SB), Y4, Y4
-	VPADDQ      constantc3afffffffffffcf<>+0(SB), Y1, Y1
-	VPADDQ      constantb68fffffffffffdc<>+0(SB), Y0, Y0
-	VPADDQ      constant7017ffffffffffea<>+0(SB), Y2, Y2
-	VPERMQ      $0x00, Y3, Y5
-	VPERMQ      $0x00, Y4, Y6
-	VPERMQ      $0x00, Y1, Y7
-	VPERMQ      $0x00, Y0, Y8
-	VPERMQ      $0x00, Y2, Y9
-	VPERMQ      $0xe5, Y3, Y3
-	VPERMQ      $0xe5, Y4, Y4
-	VPERMQ      $0xe5, Y1, Y1
-	VPERMQ      $0xe5, Y0, Y0
-	VPERMQ      $0xe5, Y2, Y2
-	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y5, Y10
-	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y6, Y11
-	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y7, Y12
-	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y8, Y13
-	VPAND       lanes0_ffffffffffffffff_0_0<>+0(SB), Y9, Y14
-	VPADDQ      Y3, Y10, Y3
-	VPADDQ      Y4, Y11, Y4
-	VPADDQ      Y1, Y12, Y1
-	VPADDQ      Y0, Y13, Y0
-	VPADDQ      Y2, Y14, Y2
-	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y5, Y5
-	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y6, Y6
-	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y7, Y7
-	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y8, Y8
-	VPAND       lanesffffffffffffffff_0_0_0<>+0(SB), Y9, Y9
-	VPSUBQ      Y5, Y3, Y3
-	VPSUBQ      Y6, Y4, Y4
-	VPSUBQ      Y7, Y1, Y1
-	VPSUBQ      Y8, Y0, Y0
-	VPSUBQ      Y9, Y2, Y2
-	VPADDQ      constant3fffffffffff680<>+0(SB), Y3, Y3
-	VMOVDQU     constant3ffffffffffff80<>+0(SB), Y5
-	VPADDQ      Y5, Y4, Y4
-	VPADDQ      Y5, Y1, Y1
-	VPADDQ      Y5, Y0, Y0
-	VPADDQ      Y5, Y2, Y2
-	VMOVDQU     constant7ffffffffffff<>+0(SB), Y5
-	VPAND       Y5, Y3, Y6
-	VPSRLQ      $0x33, Y2, Y7
-	VPMULUDQ    constant13<>+0(SB), Y7, Y7
-	VPADDQ      Y6, Y7, Y6
-	VPAND       Y4, Y5, Y7
-	VPSRLQ      $0x33, Y3, Y3
-	VPADDQ      Y7, Y3, Y3
-	VPAND       Y1, Y5, Y7
-	VPSRLQ      $0x33, Y4, Y4
-	VPADDQ      Y7, Y4, Y4
-	VPAND       Y0, Y5, Y7
-	VPSRLQ      $0x33, Y1, Y1
-	VPADDQ      Y7, Y1, Y1
-	VPAND       Y2, Y5, Y2
-	VPSRLQ      $0x33, Y0, Y0
-	VPADDQ      Y2, Y0, Y0
 	VMOVDQU     Y6, (AX)
-	VMOVDQU     Y3, 64(AX)
+	VMOVDQU     Y1, 64(AX)
 	VMOVDQU     Y4, 128(AX)
-	VMOVDQU     Y1, 192(AX)
+	VMOVDQU     Y2, 192(AX)
 	VMOVDQU     Y0, 256(AX)
 	VZEROUPPER
 	RET
@@ -4624,35 +4893,35 @@ DATA lanesffffffffffffffff_0_0_0<>+16(SB)/8, $0x0000000000000000
 DATA lanesffffffffffffffff_0_0_0<>+24(SB)/8, $0x0000000000000000
 GLOBL lanesffffffffffffffff_0_0_0<>(SB), RODATA|NOPTR, $32
 
-DATA constantaa47fffffffffee3<>+0(SB)/8, $0xaa47fffffffffee3
-DATA constantaa47fffffffffee3<>+8(SB)/8, $0xaa47fffffffffee3
-DATA constantaa47fffffffffee3<>+16(SB)/8, $0xaa47fffffffffee3
-DATA constantaa47fffffffffee3<>+24(SB)/8, $0xaa47fffffffffee3
-GLOBL constantaa47fffffffffee3<>(SB), RODATA|NOPTR, $32
+DATA constantf2c7fffffffffee3<>+0(SB)/8, $0xf2c7fffffffffee3
+DATA constantf2c7fffffffffee3<>+8(SB)/8, $0xf2c7fffffffffee3
+DATA constantf2c7fffffffffee3<>+16(SB)/8, $0xf2c7fffffffffee3
+DATA constantf2c7fffffffffee3<>+24(SB)/8, $0xf2c7fffffffffee3
+GLOBL constantf2c7fffffffffee3<>(SB), RODATA|NOPTR, $32
 
-DATA constant56f7ffffffffffa9<>+0(SB)/8, $0x56f7ffffffffffa9
-DATA constant56f7ffffffffffa9<>+8(SB)/8, $0x56f7ffffffffffa9
-DATA constant56f7ffffffffffa9<>+16(SB)/8, $0x56f7ffffffffffa9
-DATA constant56f7ffffffffffa9<>+24(SB)/8, $0x56f7ffffffffffa9
-GLOBL constant56f7ffffffffffa9<>(SB), RODATA|NOPTR, $32
+DATA constantb9f7ffffffffffa9<>+0(SB)/8, $0xb9f7ffffffffffa9
+DATA constantb9f7ffffffffffa9<>+8(SB)/8, $0xb9f7ffffffffffa9
+DATA constantb9f7ffffffffffa9<>+16(SB)/8, $0xb9f7ffffffffffa9
+DATA constantb9f7ffffffffffa9<>+24(SB)/8, $0xb9f7ffffffffffa9
+GLOBL constantb9f7ffffffffffa9<>(SB), RODATA|NOPTR, $32
 
-DATA constant3a7ffffffffffbb<>+0(SB)/8, $0x03a7ffffffffffbb
-DATA constant3a7ffffffffffbb<>+8(SB)/8, $0x03a7ffffffffffbb
-DATA constant3a7ffffffffffbb<>+16(SB)/8, $0x03a7ffffffffffbb
-DATA constant3a7ffffffffffbb<>+24(SB)/8, $0x03a7ffffffffffbb
-GLOBL constant3a7ffffffffffbb<>(SB), RODATA|NOPTR, $32
+DATA constant8127ffffffffffbb<>+0(SB)/8, $0x8127ffffffffffbb
+DATA constant8127ffffffffffbb<>+8(SB)/8, $0x8127ffffffffffbb
+DATA constant8127ffffffffffbb<>+16(SB)/8, $0x8127ffffffffffbb
+DATA constant8127ffffffffffbb<>+24(SB)/8, $0x8127ffffffffffbb
+GLOBL constant8127ffffffffffbb<>(SB), RODATA|NOPTR, $32
 
-DATA constantb057ffffffffffcd<>+0(SB)/8, $0xb057ffffffffffcd
-DATA constantb057ffffffffffcd<>+8(SB)/8, $0xb057ffffffffffcd
-DATA constantb057ffffffffffcd<>+16(SB)/8, $0xb057ffffffffffcd
-DATA constantb057ffffffffffcd<>+24(SB)/8, $0xb057ffffffffffcd
-GLOBL constantb057ffffffffffcd<>(SB), RODATA|NOPTR, $32
+DATA constant4857ffffffffffcd<>+0(SB)/8, $0x4857ffffffffffcd
+DATA constant4857ffffffffffcd<>+8(SB)/8, $0x4857ffffffffffcd
+DATA constant4857ffffffffffcd<>+16(SB)/8, $0x4857ffffffffffcd
+DATA constant4857ffffffffffcd<>+24(SB)/8, $0x4857ffffffffffcd
+GLOBL constant4857ffffffffffcd<>(SB), RODATA|NOPTR, $32
 
-DATA constant5d07ffffffffffdf<>+0(SB)/8, $0x5d07ffffffffffdf
-DATA constant5d07ffffffffffdf<>+8(SB)/8, $0x5d07ffffffffffdf
-DATA constant5d07ffffffffffdf<>+16(SB)/8, $0x5d07ffffffffffdf
-DATA constant5d07ffffffffffdf<>+24(SB)/8, $0x5d07ffffffffffdf
-GLOBL constant5d07ffffffffffdf<>(SB), RODATA|NOPTR, $32
+DATA constantf87ffffffffffdf<>+0(SB)/8, $0x0f87ffffffffffdf
+DATA constantf87ffffffffffdf<>+8(SB)/8, $0x0f87ffffffffffdf
+DATA constantf87ffffffffffdf<>+16(SB)/8, $0x0f87ffffffffffdf
+DATA constantf87ffffffffffdf<>+24(SB)/8, $0x0f87ffffffffffdf
+GLOBL constantf87ffffffffffdf<>(SB), RODATA|NOPTR, $32
 
 DATA lanes0_ffffffffffffffff_0_ffffffffffffffff<>+0(SB)/8, $0x0000000000000000
 DATA lanes0_ffffffffffffffff_0_ffffffffffffffff<>+8(SB)/8, $0xffffffffffffffff
@@ -4955,1336 +5224,1229 @@ loop:
 	VPBROADCASTQ   (SI), Y1
 	VPBROADCASTQ   640(SI), Y2
 	VBLENDVPD      Y0, Y2, Y1, Y1
-	VMOVDQU        constant4330000000000000<>+0(SB), Y2
-	VPADDQ         Y2, Y1, Y1
-	VSUBPD         Y2, Y1, Y1
-	VMOVDQU        1280(AX), Y3
-	VPADDQ         Y2, Y3, Y3
-	VSUBPD         Y2, Y3, Y3
-	VMOVAPD        constant4660000000000000<>+0(SB), Y4
-	VFMADD231PD    Y1, Y3, Y4
-	VSUBPD         constant4660000000000003<>+0(SB), Y4, Y5
-	VFMSUB231PD    Y1, Y3, Y5
-	VMOVDQU        1344(AX), Y6
-	VPADDQ         Y2, Y6, Y6
-	VSUBPD         Y2, Y6, Y6
-	VPBROADCASTQ   128(SI), Y7
-	VPBROADCASTQ   768(SI), Y8
-	VBLENDVPD      Y0, Y8, Y7, Y7
-	VPADDQ         Y2, Y7, Y7
-	VSUBPD         Y2, Y7, Y7
-	VMOVDQU        constant4660000000000000<>+0(SB), Y8
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y1, Y6, Y9
-	VMOVDQU        constant4660000000000003<>+0(SB), Y10
-	VSUBPD         Y10, Y9, Y11
-	VFMSUB231PD    Y1, Y6, Y11
-	VPADDQ         Y4, Y11, Y4
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y7, Y3, Y11
-	VSUBPD         Y10, Y11, Y12
-	VFMSUB231PD    Y7, Y3, Y12
-	VPADDQ         Y9, Y11, Y9
-	VPADDQ         Y4, Y12, Y4
-	VMOVDQU        1408(AX), Y11
-	VPADDQ         Y2, Y11, Y11
-	VSUBPD         Y2, Y11, Y11
-	VPBROADCASTQ   256(SI), Y12
-	VPBROADCASTQ   896(SI), Y13
-	VBLENDVPD      Y0, Y13, Y12, Y12
-	VPADDQ         Y2, Y12, Y12
-	VSUBPD         Y2, Y12, Y12
-	VMOVAPD        Y8, Y13
-	VFMADD231PD    Y1, Y11, Y13
-	VSUBPD         Y10, Y13, Y14
-	VFMSUB231PD    Y1, Y11, Y14
-	VPADDQ         Y9, Y14, Y9
-	VMOVAPD        Y8, Y14
-	VFMADD231PD    Y7, Y6, Y14
-	VSUBPD         Y10, Y14, Y15
-	VFMSUB231PD    Y7, Y6, Y15
-	VPADDQ         Y13, Y14, Y13
-	VPADDQ         Y9, Y15, Y9
-	VMOVAPD        Y8, Y14
-	VFMADD231PD    Y12, Y3, Y14
-	VSUBPD         Y10, Y14, Y15
-	VFMSUB231PD    Y12, Y3, Y15
-	VPADDQ         Y13, Y14, Y13
-	VPADDQ         Y9, Y15, Y9
-	VMOVDQU        1472(AX), Y14
-	VPADDQ         Y2, Y14, Y14
-	VSUBPD         Y2, Y14, Y14
-	VPBROADCASTQ   384(SI), Y15
-	VMOVDQU        Y9, (R11)
-	VPBROADCASTQ   1024(SI), Y9
-	VBLENDVPD      Y0, Y9, Y15, Y9
-	VPADDQ         Y2, Y9, Y9
-	VSUBPD         Y2, Y9, Y9
-	VMOVAPD        Y8, Y15
-	VFMADD231PD    Y1, Y14, Y15
-	VMOVDQU        Y4, 32(R11)
-	VSUBPD         Y10, Y15, Y4
-	VFMSUB231PD    Y1, Y14, Y4
-	VPADDQ         Y13, Y4, Y4
-	VMOVAPD        Y8, Y13
-	VFMADD231PD    Y7, Y11, Y13
-	VMOVDQU        Y5, 64(R11)
-	VSUBPD         Y10, Y13, Y5
-	VFMSUB231PD    Y7, Y11, Y5
-	VPADDQ         Y15, Y13, Y13
-	VPADDQ         Y4, Y5, Y4
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y12, Y6, Y5
-	VSUBPD         Y10, Y5, Y15
-	VFMSUB231PD    Y12, Y6, Y15
-	VPADDQ         Y13, Y5, Y5
-	VPADDQ         Y4, Y15, Y4
-	VMOVAPD        Y8, Y13
-	VFMADD231PD    Y9, Y3, Y13
-	VSUBPD         Y10, Y13, Y15
-	VFMSUB231PD    Y9, Y3, Y15
-	VPADDQ         Y5, Y13, Y5
-	VPADDQ         Y4, Y15, Y4
-	VMOVDQU        1536(AX), Y13
-	VPADDQ         Y2, Y13, Y13
-	VSUBPD         Y2, Y13, Y13
-	VPBROADCASTQ   512(SI), Y15
-	VMOVDQU        Y4, 96(R11)
-	VPBROADCASTQ   1152(SI), Y4
-	VBLENDVPD      Y0, Y4, Y15, Y4
-	VPADDQ         Y2, Y4, Y4
-	VSUBPD         Y2, Y4, Y4
-	VMOVAPD        Y8, Y15
-	VFMADD231PD    Y1, Y13, Y15
-	VSUBPD         Y10, Y15, Y2
-	VFMSUB231PD    Y1, Y13, Y2
-	VPADDQ         Y5, Y2, Y1
-	VMOVAPD        Y8, Y2
-	VFMADD231PD    Y7, Y14, Y2
-	VSUBPD         Y10, Y2, Y5
-	VFMSUB231PD    Y7, Y14, Y5
-	VPADDQ         Y15, Y2, Y2
-	VPADDQ         Y1, Y5, Y1
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y12, Y11, Y5
-	VSUBPD         Y10, Y5, Y15
-	VFMSUB231PD    Y12, Y11, Y15
-	VPADDQ         Y2, Y5, Y2
-	VPADDQ         Y1, Y15, Y1
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y9, Y6, Y5
-	VSUBPD         Y10, Y5, Y15
-	VFMSUB231PD    Y9, Y6, Y15
-	VPADDQ         Y2, Y5, Y2
-	VPADDQ         Y1, Y15, Y1
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y4, Y3, Y5
-	VSUBPD         Y10, Y5, Y15
-	VFMSUB231PD    Y4, Y3, Y15
-	VPADDQ         Y2, Y5, Y2
-	VPADDQ         Y1, Y15, Y1
-	VMOVAPD        Y8, Y3
-	VFMADD231PD    Y7, Y13, Y3
-	VSUBPD         Y10, Y3, Y5
-	VFMSUB231PD    Y7, Y13, Y5
-	VPADDQ         Y2, Y5, Y2
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y12, Y14, Y5
-	VSUBPD         Y10, Y5, Y7
-	VFMSUB231PD    Y12, Y14, Y7
-	VPADDQ         Y3, Y5, Y3
-	VPADDQ         Y2, Y7, Y2
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y9, Y11, Y5
-	VSUBPD         Y10, Y5, Y7
-	VFMSUB231PD    Y9, Y11, Y7
-	VPADDQ         Y3, Y5, Y3
-	VPADDQ         Y2, Y7, Y2
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y4, Y6, Y5
-	VSUBPD         Y10, Y5, Y7
-	VFMSUB231PD    Y4, Y6, Y7
-	VPADDQ         Y3, Y5, Y3
-	VPADDQ         Y2, Y7, Y2
-	VPADDQ         64(R11), Y2, Y5
-	VPADDQ         Y2, Y2, Y6
-	VPADDQ         Y5, Y6, Y5
-	VPSLLQ         $0x04, Y2, Y2
-	VPADDQ         Y5, Y2, Y2
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y12, Y13, Y5
-	VSUBPD         Y10, Y5, Y6
-	VFMSUB231PD    Y12, Y13, Y6
-	VPADDQ         Y3, Y6, Y3
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y9, Y14, Y6
-	VSUBPD         Y10, Y6, Y7
-	VFMSUB231PD    Y9, Y14, Y7
-	VPADDQ         Y5, Y6, Y5
-	VPADDQ         Y3, Y7, Y3
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y4, Y11, Y6
-	VSUBPD         Y10, Y6, Y7
-	VFMSUB231PD    Y4, Y11, Y7
-	VPADDQ         Y5, Y6, Y5
-	VPADDQ         Y3, Y7, Y3
-	VPADDQ         32(R11), Y3, Y6
-	VPADDQ         Y3, Y3, Y7
-	VPADDQ         Y6, Y7, Y6
-	VPSLLQ         $0x04, Y3, Y3
-	VPADDQ         Y6, Y3, Y3
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y9, Y13, Y6
-	VSUBPD         Y10, Y6, Y7
-	VFMSUB231PD    Y9, Y13, Y7
-	VPADDQ         Y5, Y7, Y5
-	VMOVAPD        Y8, Y7
-	VFMADD231PD    Y4, Y14, Y7
-	VSUBPD         Y10, Y7, Y9
-	VFMSUB231PD    Y4, Y14, Y9
-	VPADDQ         Y6, Y7, Y6
-	VPADDQ         Y5, Y9, Y5
-	VPADDQ         (R11), Y5, Y7
-	VPADDQ         Y5, Y5, Y9
-	VPADDQ         Y7, Y9, Y7
-	VPSLLQ         $0x04, Y5, Y5
-	VPADDQ         Y7, Y5, Y5
-	VMOVAPD        Y8, Y7
-	VFMADD231PD    Y4, Y13, Y7
-	VSUBPD         Y10, Y7, Y9
-	VFMSUB231PD    Y4, Y13, Y9
-	VPADDQ         Y6, Y9, Y4
-	VPADDQ         96(R11), Y4, Y6
-	VPADDQ         Y4, Y4, Y9
-	VPADDQ         Y6, Y9, Y6
-	VPSLLQ         $0x04, Y4, Y4
-	VPADDQ         Y6, Y4, Y4
-	VPADDQ         Y1, Y7, Y1
-	VPADDQ         Y7, Y7, Y6
-	VPADDQ         Y1, Y6, Y1
-	VPSLLQ         $0x04, Y7, Y6
-	VPADDQ         Y1, Y6, Y1
-	VPBROADCASTQ   640(SI), Y6
-	VPBROADCASTQ   (SI), Y7
+	VMOVDQU        1280(AX), Y2
+	VMOVAPD        constant4008000000000000<>+0(SB), Y3
+	VFMADD231PD    Y1, Y2, Y3
+	VSUBPD         constant4008000000000003<>+0(SB), Y3, Y4
+	VFMSUB231PD    Y1, Y2, Y4
+	VMOVDQU        1344(AX), Y5
+	VPBROADCASTQ   128(SI), Y6
+	VPBROADCASTQ   768(SI), Y7
 	VBLENDVPD      Y0, Y7, Y6, Y6
-	VMOVDQU        constant4330000000000000<>+0(SB), Y7
-	VPADDQ         Y7, Y6, Y6
-	VSUBPD         Y7, Y6, Y6
-	VMOVDQU        1600(AX), Y9
-	VPADDQ         Y7, Y9, Y9
-	VSUBPD         Y7, Y9, Y9
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y6, Y9, Y11
-	VSUBPD         Y10, Y11, Y12
-	VFMSUB231PD    Y6, Y9, Y12
-	VMOVDQU        1664(AX), Y13
-	VPADDQ         Y7, Y13, Y13
-	VSUBPD         Y7, Y13, Y13
-	VPBROADCASTQ   768(SI), Y14
-	VPBROADCASTQ   128(SI), Y15
+	VMOVAPD        constant4008000000000000<>+0(SB), Y7
+	VFMADD231PD    Y1, Y5, Y7
+	VSUBPD         constant4008000000000003<>+0(SB), Y7, Y8
+	VFMSUB231PD    Y1, Y5, Y8
+	VMOVAPD        Y7, Y9
+	VFMADD231PD    Y6, Y2, Y9
+	VSUBPD         Y7, Y9, Y7
+	VFMSUB231PD    Y6, Y2, Y7
+	VADDPD         Y8, Y7, Y7
+	VPADDQ         Y3, Y7, Y3
+	VMOVDQU        1408(AX), Y7
+	VPBROADCASTQ   256(SI), Y8
+	VPBROADCASTQ   896(SI), Y10
+	VBLENDVPD      Y0, Y10, Y8, Y8
+	VMOVAPD        constant4008000000000000<>+0(SB), Y10
+	VFMADD231PD    Y1, Y7, Y10
+	VSUBPD         constant4008000000000003<>+0(SB), Y10, Y11
+	VFMSUB231PD    Y1, Y7, Y11
+	VMOVAPD        Y10, Y12
+	VFMADD231PD    Y6, Y5, Y12
+	VSUBPD         Y10, Y12, Y10
+	VFMSUB231PD    Y6, Y5, Y10
+	VADDPD         Y11, Y10, Y10
+	VPADDQ         Y9, Y10, Y9
+	VMOVAPD        constant4008000000000000<>+0(SB), Y10
+	VFMADD231PD    Y8, Y2, Y10
+	VSUBPD         constant4008000000000003<>+0(SB), Y10, Y11
+	VFMSUB231PD    Y8, Y2, Y11
+	VPADDQ         Y12, Y10, Y10
+	VPADDQ         Y9, Y11, Y9
+	VMOVDQU        1472(AX), Y11
+	VPBROADCASTQ   384(SI), Y12
+	VPBROADCASTQ   1024(SI), Y13
+	VBLENDVPD      Y0, Y13, Y12, Y12
+	VMOVAPD        constant4008000000000000<>+0(SB), Y13
+	VFMADD231PD    Y1, Y11, Y13
+	VSUBPD         constant4008000000000003<>+0(SB), Y13, Y14
+	VFMSUB231PD    Y1, Y11, Y14
+	VMOVAPD        Y13, Y15
+	VFMADD231PD    Y6, Y7, Y15
+	VSUBPD         Y13, Y15, Y13
+	VFMSUB231PD    Y6, Y7, Y13
+	VADDPD         Y14, Y13, Y13
+	VPADDQ         Y10, Y13, Y10
+	VMOVAPD        constant4008000000000000<>+0(SB), Y13
+	VFMADD231PD    Y8, Y5, Y13
+	VSUBPD         constant4008000000000003<>+0(SB), Y13, Y14
+	VFMSUB231PD    Y8, Y5, Y14
+	VMOVDQU        Y9, (R11)
+	VMOVAPD        Y13, Y9
+	VFMADD231PD    Y12, Y2, Y9
+	VSUBPD         Y13, Y9, Y13
+	VFMSUB231PD    Y12, Y2, Y13
+	VADDPD         Y14, Y13, Y13
+	VPADDQ         Y15, Y9, Y9
+	VPADDQ         Y10, Y13, Y10
+	VMOVDQU        1536(AX), Y13
+	VPBROADCASTQ   512(SI), Y14
+	VPBROADCASTQ   1152(SI), Y15
 	VBLENDVPD      Y0, Y15, Y14, Y14
-	VPADDQ         Y7, Y14, Y14
-	VSUBPD         Y7, Y14, Y14
-	VMOVAPD        Y8, Y15
-	VFMADD231PD    Y6, Y13, Y15
-	VMOVDQU        Y1, (R11)
-	VSUBPD         Y10, Y15, Y1
-	VFMSUB231PD    Y6, Y13, Y1
-	VPADDQ         Y11, Y1, Y1
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y14, Y9, Y11
-	VMOVDQU        Y4, 32(R11)
-	VSUBPD         Y10, Y11, Y4
-	VFMSUB231PD    Y14, Y9, Y4
-	VPADDQ         Y15, Y11, Y11
-	VPADDQ         Y1, Y4, Y1
-	VMOVDQU        1728(AX), Y4
-	VPADDQ         Y7, Y4, Y4
-	VSUBPD         Y7, Y4, Y4
-	VPBROADCASTQ   896(SI), Y15
+	VMOVAPD        constant4008000000000000<>+0(SB), Y15
+	VFMADD231PD    Y1, Y13, Y15
+	VMOVDQU        Y0, 32(R11)
+	VSUBPD         constant4008000000000003<>+0(SB), Y15, Y0
+	VFMSUB231PD    Y1, Y13, Y0
+	VMOVAPD        Y15, Y1
+	VFMADD231PD    Y6, Y11, Y1
+	VSUBPD         Y15, Y1, Y15
+	VFMSUB231PD    Y6, Y11, Y15
+	VADDPD         Y0, Y15, Y15
+	VPADDQ         Y9, Y15, Y0
+	VMOVAPD        constant4008000000000000<>+0(SB), Y9
+	VFMADD231PD    Y8, Y7, Y9
+	VSUBPD         constant4008000000000003<>+0(SB), Y9, Y15
+	VFMSUB231PD    Y8, Y7, Y15
+	VMOVDQU        Y10, 64(R11)
+	VMOVAPD        Y9, Y10
+	VFMADD231PD    Y12, Y5, Y10
+	VSUBPD         Y9, Y10, Y9
+	VFMSUB231PD    Y12, Y5, Y9
+	VADDPD         Y15, Y9, Y9
+	VPADDQ         Y1, Y10, Y1
+	VPADDQ         Y0, Y9, Y0
+	VMOVDQU        constant4008000000000000<>+0(SB), Y9
+	VMOVAPD        Y9, Y10
+	VFMADD231PD    Y14, Y2, Y10
+	VMOVDQU        constant4008000000000003<>+0(SB), Y15
+	VMOVDQU        Y3, 96(R11)
+	VSUBPD         Y15, Y10, Y3
+	VFMSUB231PD    Y14, Y2, Y3
+	VPADDQ         Y1, Y10, Y1
+	VPADDQ         Y0, Y3, Y0
+	VMOVAPD        Y9, Y2
+	VFMADD231PD    Y6, Y13, Y2
+	VSUBPD         Y15, Y2, Y3
+	VFMSUB231PD    Y6, Y13, Y3
+	VMOVAPD        Y2, Y6
+	VFMADD231PD    Y8, Y11, Y6
+	VSUBPD         Y2, Y6, Y2
+	VFMSUB231PD    Y8, Y11, Y2
+	VADDPD         Y3, Y2, Y2
+	VPADDQ         Y1, Y2, Y1
+	VMOVAPD        Y9, Y2
+	VFMADD231PD    Y12, Y7, Y2
+	VSUBPD         Y15, Y2, Y3
+	VFMSUB231PD    Y12, Y7, Y3
+	VMOVAPD        Y2, Y10
+	VFMADD231PD    Y14, Y5, Y10
+	VSUBPD         Y2, Y10, Y2
+	VFMSUB231PD    Y14, Y5, Y2
+	VADDPD         Y3, Y2, Y2
+	VPADDQ         Y6, Y10, Y3
+	VPADDQ         Y1, Y2, Y1
+	VPADDQ         Y4, Y1, Y2
+	VPADDQ         Y1, Y1, Y4
+	VPADDQ         Y2, Y4, Y2
+	VPSLLQ         $0x04, Y1, Y1
+	VPADDQ         Y2, Y1, Y1
+	VMOVAPD        Y9, Y2
+	VFMADD231PD    Y8, Y13, Y2
+	VSUBPD         Y15, Y2, Y4
+	VFMSUB231PD    Y8, Y13, Y4
+	VMOVAPD        Y2, Y5
+	VFMADD231PD    Y12, Y11, Y5
+	VSUBPD         Y2, Y5, Y2
+	VFMSUB231PD    Y12, Y11, Y2
+	VADDPD         Y4, Y2, Y2
+	VPADDQ         Y3, Y2, Y2
+	VMOVAPD        Y9, Y3
+	VFMADD231PD    Y14, Y7, Y3
+	VSUBPD         Y15, Y3, Y4
+	VFMSUB231PD    Y14, Y7, Y4
+	VPADDQ         Y5, Y3, Y3
+	VPADDQ         Y2, Y4, Y2
+	VPADDQ         96(R11), Y2, Y4
+	VPADDQ         Y2, Y2, Y5
+	VPADDQ         Y4, Y5, Y4
+	VPSLLQ         $0x04, Y2, Y2
+	VPADDQ         Y4, Y2, Y2
+	VMOVAPD        Y9, Y4
+	VFMADD231PD    Y12, Y13, Y4
+	VSUBPD         Y15, Y4, Y5
+	VFMSUB231PD    Y12, Y13, Y5
+	VMOVAPD        Y4, Y6
+	VFMADD231PD    Y14, Y11, Y6
+	VSUBPD         Y4, Y6, Y4
+	VFMSUB231PD    Y14, Y11, Y4
+	VADDPD         Y5, Y4, Y4
+	VPADDQ         Y3, Y4, Y3
+	VPADDQ         (R11), Y3, Y4
+	VPADDQ         Y3, Y3, Y5
+	VPADDQ         Y4, Y5, Y4
+	VPSLLQ         $0x04, Y3, Y3
+	VPADDQ         Y4, Y3, Y3
+	VMOVAPD        Y9, Y4
+	VFMADD231PD    Y14, Y13, Y4
+	VSUBPD         Y15, Y4, Y5
+	VFMSUB231PD    Y14, Y13, Y5
+	VPADDQ         Y6, Y5, Y5
+	VPADDQ         64(R11), Y5, Y6
+	VPADDQ         Y5, Y5, Y7
+	VPADDQ         Y6, Y7, Y6
+	VPSLLQ         $0x04, Y5, Y5
+	VPADDQ         Y6, Y5, Y5
+	VPADDQ         Y0, Y4, Y0
+	VPADDQ         Y4, Y4, Y6
+	VPADDQ         Y0, Y6, Y0
+	VPSLLQ         $0x04, Y4, Y4
+	VPADDQ         Y0, Y4, Y0
+	VPBROADCASTQ   640(SI), Y4
+	VPBROADCASTQ   (SI), Y6
+	VMOVDQU        32(R11), Y7
+	VBLENDVPD      Y7, Y6, Y4, Y4
+	VMOVDQU        1600(AX), Y6
+	VMOVAPD        Y9, Y8
+	VFMADD231PD    Y4, Y6, Y8
+	VSUBPD         Y15, Y8, Y10
+	VFMSUB231PD    Y4, Y6, Y10
+	VMOVDQU        1664(AX), Y11
+	VPBROADCASTQ   768(SI), Y12
+	VPBROADCASTQ   128(SI), Y13
+	VBLENDVPD      Y7, Y13, Y12, Y12
+	VMOVAPD        Y9, Y13
+	VFMADD231PD    Y4, Y11, Y13
+	VSUBPD         Y15, Y13, Y14
+	VFMSUB231PD    Y4, Y11, Y14
+	VMOVDQU        Y0, (R11)
+	VMOVAPD        Y13, Y0
+	VFMADD231PD    Y12, Y6, Y0
+	VSUBPD         Y13, Y0, Y13
+	VFMSUB231PD    Y12, Y6, Y13
+	VADDPD         Y14, Y13, Y13
+	VPADDQ         Y8, Y13, Y8
+	VMOVDQU        1728(AX), Y13
+	VPBROADCASTQ   896(SI), Y14
 	VMOVDQU        Y5, 64(R11)
 	VPBROADCASTQ   256(SI), Y5
-	VBLENDVPD      Y0, Y5, Y15, Y5
-	VPADDQ         Y7, Y5, Y5
-	VSUBPD         Y7, Y5, Y5
-	VMOVAPD        Y8, Y15
-	VFMADD231PD    Y6, Y4, Y15
+	VBLENDVPD      Y7, Y5, Y14, Y5
+	VMOVAPD        Y9, Y14
+	VFMADD231PD    Y4, Y13, Y14
 	VMOVDQU        Y3, 96(R11)
-	VSUBPD         Y10, Y15, Y3
-	VFMSUB231PD    Y6, Y4, Y3
-	VPADDQ         Y11, Y3, Y3
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y14, Y13, Y11
+	VSUBPD         Y15, Y14, Y3
+	VFMSUB231PD    Y4, Y13, Y3
 	VMOVDQU        Y2, 128(R11)
-	VSUBPD         Y10, Y11, Y2
-	VFMSUB231PD    Y14, Y13, Y2
-	VPADDQ         Y15, Y11, Y11
-	VPADDQ         Y3, Y2, Y2
-	VMOVAPD        Y8, Y3
-	VFMADD231PD    Y5, Y9, Y3
-	VSUBPD         Y10, Y3, Y15
-	VFMSUB231PD    Y5, Y9, Y15
-	VPADDQ         Y11, Y3, Y3
-	VPADDQ         Y2, Y15, Y2
-	VMOVDQU        1792(AX), Y11
-	VPADDQ         Y7, Y11, Y11
-	VSUBPD         Y7, Y11, Y11
-	VPBROADCASTQ   1024(SI), Y15
-	VMOVDQU        Y2, 160(R11)
-	VPBROADCASTQ   384(SI), Y2
-	VBLENDVPD      Y0, Y2, Y15, Y2
-	VPADDQ         Y7, Y2, Y2
-	VSUBPD         Y7, Y2, Y2
-	VMOVAPD        Y8, Y15
-	VFMADD231PD    Y6, Y11, Y15
-	VMOVDQU        Y1, 192(R11)
-	VSUBPD         Y10, Y15, Y1
-	VFMSUB231PD    Y6, Y11, Y1
-	VPADDQ         Y3, Y1, Y1
-	VMOVAPD        Y8, Y3
-	VFMADD231PD    Y14, Y4, Y3
-	VMOVDQU        Y12, 224(R11)
-	VSUBPD         Y10, Y3, Y12
-	VFMSUB231PD    Y14, Y4, Y12
-	VPADDQ         Y15, Y3, Y3
-	VPADDQ         Y1, Y12, Y1
-	VMOVAPD        Y8, Y12
-	VFMADD231PD    Y5, Y13, Y12
-	VSUBPD         Y10, Y12, Y15
-	VFMSUB231PD    Y5, Y13, Y15
-	VPADDQ         Y3, Y12, Y3
-	VPADDQ         Y1, Y15, Y1
-	VMOVAPD        Y8, Y12
-	VFMADD231PD    Y2, Y9, Y12
-	VSUBPD         Y10, Y12, Y15
-	VFMSUB231PD    Y2, Y9, Y15
-	VPADDQ         Y3, Y12, Y3
-	VPADDQ         Y1, Y15, Y1
-	VMOVDQU        1856(AX), Y12
-	VPADDQ         Y7, Y12, Y12
-	VSUBPD         Y7, Y12, Y12
-	VPBROADCASTQ   1152(SI), Y15
-	VMOVDQU        Y1, 256(R11)
-	VPBROADCASTQ   512(SI), Y1
-	VBLENDVPD      Y0, Y1, Y15, Y1
-	VPADDQ         Y7, Y1, Y1
-	VSUBPD         Y7, Y1, Y1
-	VMOVAPD        Y8, Y15
-	VFMADD231PD    Y6, Y12, Y15
-	VMOVDQU        Y0, 288(R11)
-	VSUBPD         Y10, Y15, Y0
-	VFMSUB231PD    Y6, Y12, Y0
-	VPADDQ         Y3, Y0, Y0
-	VMOVAPD        Y8, Y3
-	VFMADD231PD    Y14, Y11, Y3
-	VSUBPD         Y10, Y3, Y6
-	VFMSUB231PD    Y14, Y11, Y6
-	VPADDQ         Y15, Y3, Y3
-	VPADDQ         Y0, Y6, Y0
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y5, Y4, Y6
-	VSUBPD         Y10, Y6, Y15
-	VFMSUB231PD    Y5, Y4, Y15
-	VPADDQ         Y3, Y6, Y3
-	VPADDQ         Y0, Y15, Y0
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y2, Y13, Y6
-	VSUBPD         Y10, Y6, Y15
-	VFMSUB231PD    Y2, Y13, Y15
-	VPADDQ         Y3, Y6, Y3
-	VPADDQ         Y0, Y15, Y0
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y1, Y9, Y6
-	VSUBPD         Y10, Y6, Y15
-	VFMSUB231PD    Y1, Y9, Y15
-	VPADDQ         Y3, Y6, Y3
-	VPADDQ         Y0, Y15, Y0
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y14, Y12, Y6
-	VSUBPD         Y10, Y6, Y9
-	VFMSUB231PD    Y14, Y12, Y9
-	VPADDQ         Y3, Y9, Y3
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y5, Y11, Y9
-	VSUBPD         Y10, Y9, Y14
-	VFMSUB231PD    Y5, Y11, Y14
-	VPADDQ         Y6, Y9, Y6
-	VPADDQ         Y3, Y14, Y3
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y2, Y4, Y9
-	VSUBPD         Y10, Y9, Y14
-	VFMSUB231PD    Y2, Y4, Y14
-	VPADDQ         Y6, Y9, Y6
-	VPADDQ         Y3, Y14, Y3
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y1, Y13, Y9
-	VSUBPD         Y10, Y9, Y14
-	VFMSUB231PD    Y1, Y13, Y14
-	VPADDQ         Y6, Y9, Y6
-	VPADDQ         Y3, Y14, Y3
-	VPADDQ         224(R11), Y3, Y9
-	VPADDQ         Y3, Y3, Y13
-	VPADDQ         Y9, Y13, Y9
-	VPSLLQ         $0x04, Y3, Y3
-	VPADDQ         Y9, Y3, Y3
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y5, Y12, Y9
-	VSUBPD         Y10, Y9, Y13
-	VFMSUB231PD    Y5, Y12, Y13
-	VPADDQ         Y6, Y13, Y5
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y2, Y11, Y6
-	VSUBPD         Y10, Y6, Y13
-	VFMSUB231PD    Y2, Y11, Y13
-	VPADDQ         Y9, Y6, Y6
-	VPADDQ         Y5, Y13, Y5
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y1, Y4, Y9
-	VSUBPD         Y10, Y9, Y13
-	VFMSUB231PD    Y1, Y4, Y13
-	VPADDQ         Y6, Y9, Y4
-	VPADDQ         Y5, Y13, Y5
-	VPADDQ         192(R11), Y5, Y6
-	VPADDQ         Y5, Y5, Y9
-	VPADDQ         Y6, Y9, Y6
-	VPSLLQ         $0x04, Y5, Y5
-	VPADDQ         Y6, Y5, Y5
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y2, Y12, Y6
-	VSUBPD         Y10, Y6, Y9
-	VFMSUB231PD    Y2, Y12, Y9
-	VPADDQ         Y4, Y9, Y2
-	VMOVAPD        Y8, Y4
-	VFMADD231PD    Y1, Y11, Y4
-	VSUBPD         Y10, Y4, Y9
-	VFMSUB231PD    Y1, Y11, Y9
-	VPADDQ         Y6, Y4, Y4
-	VPADDQ         Y2, Y9, Y2
-	VPADDQ         160(R11), Y2, Y6
-	VPADDQ         Y2, Y2, Y9
-	VPADDQ         Y6, Y9, Y6
-	VPSLLQ         $0x04, Y2, Y2
-	VPADDQ         Y6, Y2, Y2
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y1, Y12, Y6
-	VSUBPD         Y10, Y6, Y9
-	VFMSUB231PD    Y1, Y12, Y9
-	VPADDQ         Y4, Y9, Y1
-	VPADDQ         256(R11), Y1, Y4
-	VPADDQ         Y1, Y1, Y9
-	VPADDQ         Y4, Y9, Y4
-	VPSLLQ         $0x04, Y1, Y1
-	VPADDQ         Y4, Y1, Y1
-	VPADDQ         Y0, Y6, Y0
-	VPADDQ         Y6, Y6, Y4
-	VPADDQ         Y0, Y4, Y0
-	VPSLLQ         $0x04, Y6, Y4
-	VPADDQ         Y0, Y4, Y0
-	VPSUBQ         128(R11), Y3, Y4
-	VPSUBQ         96(R11), Y5, Y6
-	VPSUBQ         64(R11), Y2, Y9
-	VPSUBQ         32(R11), Y1, Y11
-	VPSUBQ         (R11), Y0, Y12
-	VPADDQ         constant803ffffffffed00<>+0(SB), Y4, Y4
-	VMOVDQU        constant803ffffffffff00<>+0(SB), Y13
-	VPADDQ         Y13, Y6, Y6
-	VPADDQ         Y13, Y9, Y9
-	VPADDQ         Y13, Y11, Y11
-	VPADDQ         Y13, Y12, Y12
-	VMOVDQU        constant7ffffffffffff<>+0(SB), Y13
-	VPAND          Y13, Y4, Y14
-	VPSRLQ         $0x33, Y12, Y15
-	VPMULUDQ       constant13<>+0(SB), Y15, Y15
-	VPADDQ         Y14, Y15, Y14
-	VPAND          Y6, Y13, Y15
-	VPSRLQ         $0x33, Y4, Y4
-	VPADDQ         Y15, Y4, Y4
-	VPAND          Y9, Y13, Y15
-	VPSRLQ         $0x33, Y6, Y6
-	VPADDQ         Y15, Y6, Y6
-	VPAND          Y11, Y13, Y15
-	VPSRLQ         $0x33, Y9, Y9
-	VPADDQ         Y15, Y9, Y9
-	VPAND          Y12, Y13, Y12
-	VPSRLQ         $0x33, Y11, Y11
-	VPADDQ         Y12, Y11, Y11
-	VPADDQ         Y7, Y14, Y12
-	VMOVDQU        constant4334000000000000<>+0(SB), Y14
-	VSUBPD         Y14, Y12, Y12
-	VPADDQ         Y7, Y4, Y4
-	VSUBPD         Y14, Y4, Y4
-	VPADDQ         Y7, Y6, Y6
-	VSUBPD         Y14, Y6, Y6
-	VPADDQ         Y7, Y9, Y9
-	VSUBPD         Y14, Y9, Y9
-	VPADDQ         Y7, Y11, Y11
-	VSUBPD         Y14, Y11, Y11
-	VPADDQ         128(R11), Y3, Y3
-	VPADDQ         96(R11), Y5, Y5
-	VPADDQ         64(R11), Y2, Y2
-	VPADDQ         32(R11), Y1, Y1
-	VPADDQ         (R11), Y0, Y0
-	VPADDQ         constant5783ffffffffff8e<>+0(SB), Y3, Y3
-	VPADDQ         constantb053ffffffffffb2<>+0(SB), Y5, Y5
-	VPADDQ         constant923ffffffffffc4<>+0(SB), Y2, Y2
-	VPADDQ         constant61f3ffffffffffd6<>+0(SB), Y1, Y1
-	VPADDQ         constantbac3ffffffffffe8<>+0(SB), Y0, Y0
-	VPAND          Y3, Y13, Y15
-	VMOVDQU        Y11, (R11)
-	VPSRLQ         $0x33, Y0, Y11
-	VPMULUDQ       constant13<>+0(SB), Y11, Y11
-	VPADDQ         Y15, Y11, Y11
-	VPAND          Y5, Y13, Y15
-	VPSRLQ         $0x33, Y3, Y3
-	VPADDQ         Y15, Y3, Y3
-	VPAND          Y2, Y13, Y15
-	VPSRLQ         $0x33, Y5, Y5
-	VPADDQ         Y15, Y5, Y5
-	VPAND          Y1, Y13, Y15
-	VPSRLQ         $0x33, Y2, Y2
-	VPADDQ         Y15, Y2, Y2
-	VPAND          Y0, Y13, Y0
-	VPSRLQ         $0x33, Y1, Y1
-	VPADDQ         Y0, Y1, Y0
-	VPADDQ         Y7, Y11, Y1
-	VSUBPD         Y14, Y1, Y1
-	VPADDQ         Y7, Y3, Y3
-	VSUBPD         Y14, Y3, Y3
-	VPADDQ         Y7, Y5, Y5
-	VSUBPD         Y14, Y5, Y5
-	VPADDQ         Y7, Y2, Y2
-	VSUBPD         Y14, Y2, Y2
-	VPADDQ         Y7, Y0, Y0
-	VSUBPD         Y14, Y0, Y0
-	VPBROADCASTQ   1280(SI), Y11
-	VPBROADCASTQ   1920(SI), Y15
-	VMOVDQU        Y0, 32(R11)
-	VMOVDQU        288(R11), Y0
-	VBLENDVPD      Y0, Y15, Y11, Y11
-	VPADDQ         Y7, Y11, Y11
-	VSUBPD         Y7, Y11, Y11
-	VMOVDQU        2240(AX), Y15
-	VPADDQ         Y7, Y15, Y15
-	VSUBPD         Y7, Y15, Y15
-	VMOVDQU        Y9, 64(R11)
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y11, Y15, Y9
-	VMOVDQU        Y2, 96(R11)
-	VSUBPD         Y10, Y9, Y2
-	VFMSUB231PD    Y11, Y15, Y2
-	VMOVDQU        Y6, 128(R11)
-	VMOVDQU        2304(AX), Y6
-	VPADDQ         Y7, Y6, Y6
-	VSUBPD         Y7, Y6, Y6
-	VMOVDQU        Y5, 160(R11)
-	VPBROADCASTQ   1408(SI), Y5
-	VMOVDQU        Y4, 192(R11)
-	VPBROADCASTQ   2048(SI), Y4
-	VBLENDVPD      Y0, Y4, Y5, Y4
-	VPADDQ         Y7, Y4, Y4
-	VSUBPD         Y7, Y4, Y4
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y11, Y6, Y5
-	VMOVDQU        Y3, 224(R11)
-	VSUBPD         Y10, Y5, Y3
-	VFMSUB231PD    Y11, Y6, Y3
-	VPADDQ         Y9, Y3, Y3
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y4, Y15, Y9
-	VMOVDQU        Y1, 256(R11)
-	VSUBPD         Y10, Y9, Y1
-	VFMSUB231PD    Y4, Y15, Y1
-	VPADDQ         Y5, Y9, Y5
-	VPADDQ         Y3, Y1, Y1
-	VMOVDQU        2368(AX), Y3
-	VPADDQ         Y7, Y3, Y3
-	VSUBPD         Y7, Y3, Y3
-	VPBROADCASTQ   1536(SI), Y9
-	VMOVDQU        Y12, 320(R11)
-	VPBROADCASTQ   2176(SI), Y12
-	VBLENDVPD      Y0, Y12, Y9, Y9
-	VPADDQ         Y7, Y9, Y9
-	VSUBPD         Y7, Y9, Y9
-	VMOVAPD        Y8, Y12
-	VFMADD231PD    Y11, Y3, Y12
-	VSUBPD         Y10, Y12, Y14
-	VFMSUB231PD    Y11, Y3, Y14
-	VPADDQ         Y5, Y14, Y5
-	VMOVAPD        Y8, Y14
-	VFMADD231PD    Y4, Y6, Y14
-	VSUBPD         Y10, Y14, Y13
-	VFMSUB231PD    Y4, Y6, Y13
-	VPADDQ         Y12, Y14, Y12
-	VPADDQ         Y5, Y13, Y5
-	VMOVAPD        Y8, Y13
-	VFMADD231PD    Y9, Y15, Y13
-	VSUBPD         Y10, Y13, Y14
-	VFMSUB231PD    Y9, Y15, Y14
-	VPADDQ         Y12, Y13, Y12
-	VPADDQ         Y5, Y14, Y5
-	VMOVDQU        2432(AX), Y13
-	VPADDQ         Y7, Y13, Y13
-	VSUBPD         Y7, Y13, Y13
-	VPBROADCASTQ   1664(SI), Y14
-	VMOVDQU        Y5, 352(R11)
-	VPBROADCASTQ   2304(SI), Y5
-	VBLENDVPD      Y0, Y5, Y14, Y5
-	VPADDQ         Y7, Y5, Y5
-	VSUBPD         Y7, Y5, Y5
-	VMOVAPD        Y8, Y14
-	VFMADD231PD    Y11, Y13, Y14
-	VMOVDQU        Y1, 384(R11)
-	VSUBPD         Y10, Y14, Y1
-	VFMSUB231PD    Y11, Y13, Y1
-	VPADDQ         Y12, Y1, Y1
-	VMOVAPD        Y8, Y12
-	VFMADD231PD    Y4, Y3, Y12
-	VMOVDQU        Y2, 416(R11)
-	VSUBPD         Y10, Y12, Y2
-	VFMSUB231PD    Y4, Y3, Y2
-	VPADDQ         Y14, Y12, Y12
-	VPADDQ         Y1, Y2, Y1
-	VMOVAPD        Y8, Y2
-	VFMADD231PD    Y9, Y6, Y2
-	VSUBPD         Y10, Y2, Y14
-	VFMSUB231PD    Y9, Y6, Y14
-	VPADDQ         Y12, Y2, Y2
-	VPADDQ         Y1, Y14, Y1
-	VMOVAPD        Y8, Y12
-	VFMADD231PD    Y5, Y15, Y12
-	VSUBPD         Y10, Y12, Y14
-	VFMSUB231PD    Y5, Y15, Y14
-	VPADDQ         Y2, Y12, Y2
-	VPADDQ         Y1, Y14, Y1
-	VMOVDQU        2496(AX), Y12
-	VPADDQ         Y7, Y12, Y12
-	VSUBPD         Y7, Y12, Y12
-	VPBROADCASTQ   1792(SI), Y14
-	VMOVDQU        Y1, 448(R11)
-	VPBROADCASTQ   2432(SI), Y1
-	VBLENDVPD      Y0, Y1, Y14, Y0
-	VPADDQ         Y7, Y0, Y0
-	VSUBPD         Y7, Y0, Y0
-	VMOVAPD        Y8, Y1
-	VFMADD231PD    Y11, Y12, Y1
-	VSUBPD         Y10, Y1, Y14
-	VFMSUB231PD    Y11, Y12, Y14
-	VPADDQ         Y2, Y14, Y2
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y4, Y13, Y11
-	VSUBPD         Y10, Y11, Y14
-	VFMSUB231PD    Y4, Y13, Y14
-	VPADDQ         Y1, Y11, Y1
-	VPADDQ         Y2, Y14, Y2
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y9, Y3, Y11
-	VSUBPD         Y10, Y11, Y14
-	VFMSUB231PD    Y9, Y3, Y14
-	VPADDQ         Y1, Y11, Y1
-	VPADDQ         Y2, Y14, Y2
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y5, Y6, Y11
-	VSUBPD         Y10, Y11, Y14
+	VMOVAPD        Y14, Y2
+	VFMADD231PD    Y12, Y11, Y2
+	VSUBPD         Y14, Y2, Y14
+	VFMSUB231PD    Y12, Y11, Y14
+	VADDPD         Y3, Y14, Y14
+	VPADDQ         Y0, Y14, Y0
+	VMOVAPD        Y9, Y3
+	VFMADD231PD    Y5, Y6, Y3
+	VSUBPD         Y15, Y3, Y14
 	VFMSUB231PD    Y5, Y6, Y14
-	VPADDQ         Y1, Y11, Y1
-	VPADDQ         Y2, Y14, Y2
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y0, Y15, Y11
-	VSUBPD         Y10, Y11, Y14
-	VFMSUB231PD    Y0, Y15, Y14
-	VPADDQ         Y1, Y11, Y1
-	VPADDQ         Y2, Y14, Y2
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y4, Y12, Y11
-	VSUBPD         Y10, Y11, Y14
-	VFMSUB231PD    Y4, Y12, Y14
-	VPADDQ         Y1, Y14, Y1
-	VMOVAPD        Y8, Y4
-	VFMADD231PD    Y9, Y13, Y4
-	VSUBPD         Y10, Y4, Y14
-	VFMSUB231PD    Y9, Y13, Y14
-	VPADDQ         Y11, Y4, Y4
-	VPADDQ         Y1, Y14, Y1
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y5, Y3, Y11
-	VSUBPD         Y10, Y11, Y14
-	VFMSUB231PD    Y5, Y3, Y14
-	VPADDQ         Y4, Y11, Y4
-	VPADDQ         Y1, Y14, Y1
-	VMOVAPD        Y8, Y11
-	VFMADD231PD    Y0, Y6, Y11
-	VSUBPD         Y10, Y11, Y14
-	VFMSUB231PD    Y0, Y6, Y14
-	VPADDQ         Y4, Y11, Y4
-	VPADDQ         Y1, Y14, Y1
-	VPADDQ         416(R11), Y1, Y6
-	VPADDQ         Y1, Y1, Y11
-	VPADDQ         Y6, Y11, Y6
-	VPSLLQ         $0x04, Y1, Y1
-	VPADDQ         Y6, Y1, Y1
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y9, Y12, Y6
-	VSUBPD         Y10, Y6, Y11
-	VFMSUB231PD    Y9, Y12, Y11
-	VPADDQ         Y4, Y11, Y4
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y5, Y13, Y9
-	VSUBPD         Y10, Y9, Y11
-	VFMSUB231PD    Y5, Y13, Y11
-	VPADDQ         Y6, Y9, Y6
-	VPADDQ         Y4, Y11, Y4
-	VMOVAPD        Y8, Y9
-	VFMADD231PD    Y0, Y3, Y9
-	VSUBPD         Y10, Y9, Y11
-	VFMSUB231PD    Y0, Y3, Y11
-	VPADDQ         Y6, Y9, Y3
-	VPADDQ         Y4, Y11, Y4
-	VPADDQ         384(R11), Y4, Y6
-	VPADDQ         Y4, Y4, Y9
-	VPADDQ         Y6, Y9, Y6
-	VPSLLQ         $0x04, Y4, Y4
-	VPADDQ         Y6, Y4, Y4
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y5, Y12, Y6
-	VSUBPD         Y10, Y6, Y9
-	VFMSUB231PD    Y5, Y12, Y9
-	VPADDQ         Y3, Y9, Y3
-	VMOVAPD        Y8, Y5
-	VFMADD231PD    Y0, Y13, Y5
-	VSUBPD         Y10, Y5, Y9
-	VFMSUB231PD    Y0, Y13, Y9
-	VPADDQ         Y6, Y5, Y5
-	VPADDQ         Y3, Y9, Y3
-	VPADDQ         352(R11), Y3, Y6
-	VPADDQ         Y3, Y3, Y9
-	VPADDQ         Y6, Y9, Y6
-	VPSLLQ         $0x04, Y3, Y3
-	VPADDQ         Y6, Y3, Y3
-	VMOVAPD        Y8, Y6
-	VFMADD231PD    Y0, Y12, Y6
-	VSUBPD         Y10, Y6, Y8
-	VFMSUB231PD    Y0, Y12, Y8
-	VPADDQ         Y5, Y8, Y0
-	VPADDQ         448(R11), Y0, Y5
-	VPADDQ         Y0, Y0, Y8
-	VPADDQ         Y5, Y8, Y5
-	VPSLLQ         $0x04, Y0, Y0
-	VPADDQ         Y5, Y0, Y0
-	VPADDQ         Y2, Y6, Y2
-	VPADDQ         Y6, Y6, Y5
-	VPADDQ         Y2, Y5, Y2
-	VPSLLQ         $0x04, Y6, Y5
-	VPADDQ         Y2, Y5, Y2
-	VMOVDQU        1920(AX), Y5
-	VMOVDQU        1984(AX), Y6
-	VMOVDQU        2048(AX), Y8
-	VMOVDQU        2112(AX), Y9
-	VMOVDQU        2176(AX), Y10
-	VPADDQ         Y5, Y5, Y5
-	VPADDQ         Y6, Y6, Y6
-	VPADDQ         Y8, Y8, Y8
-	VPADDQ         Y9, Y9, Y9
-	VPADDQ         Y10, Y10, Y10
-	VPSUBQ         Y1, Y5, Y11
-	VPSUBQ         Y4, Y6, Y12
-	VPSUBQ         Y3, Y8, Y13
-	VPSUBQ         Y0, Y9, Y14
-	VPSUBQ         Y2, Y10, Y15
-	VPADDQ         constant5c43ffffffffed39<>+0(SB), Y11, Y11
-	VPADDQ         constantafdbffffffffff27<>+0(SB), Y12, Y12
-	VPADDQ         constant373ffffffffff1e<>+0(SB), Y13, Y13
-	VPADDQ         constant570bffffffffff15<>+0(SB), Y14, Y14
-	VPADDQ         constantaaa3ffffffffff0c<>+0(SB), Y15, Y15
-	VMOVDQU        Y2, 288(R11)
-	VMOVDQU        constant7ffffffffffff<>+0(SB), Y2
-	VMOVDQU        Y10, 352(R11)
-	VPAND          Y2, Y11, Y10
-	VMOVDQU        Y0, 384(R11)
-	VPSRLQ         $0x33, Y15, Y0
-	VPMULUDQ       constant13<>+0(SB), Y0, Y0
-	VPADDQ         Y10, Y0, Y0
-	VPAND          Y12, Y2, Y10
-	VPSRLQ         $0x33, Y11, Y11
-	VPADDQ         Y10, Y11, Y10
-	VPAND          Y13, Y2, Y11
-	VPSRLQ         $0x33, Y12, Y12
-	VPADDQ         Y11, Y12, Y11
-	VPAND          Y14, Y2, Y12
-	VPSRLQ         $0x33, Y13, Y13
-	VPADDQ         Y12, Y13, Y12
-	VPAND          Y15, Y2, Y13
-	VPSRLQ         $0x33, Y14, Y14
-	VPADDQ         Y13, Y14, Y13
-	VPADDQ         Y7, Y0, Y0
-	VMOVDQU        constant4334000000000000<>+0(SB), Y14
-	VSUBPD         Y14, Y0, Y0
-	VPADDQ         Y7, Y10, Y10
-	VSUBPD         Y14, Y10, Y10
-	VPADDQ         Y7, Y11, Y11
-	VSUBPD         Y14, Y11, Y11
-	VPADDQ         Y7, Y12, Y12
-	VSUBPD         Y14, Y12, Y12
-	VPADDQ         Y7, Y13, Y13
-	VSUBPD         Y14, Y13, Y13
-	VPADDQ         Y5, Y1, Y1
-	VPADDQ         Y6, Y4, Y4
-	VPADDQ         Y8, Y3, Y3
-	VPADDQ         384(R11), Y9, Y5
-	VMOVDQU        288(R11), Y6
-	VPADDQ         352(R11), Y6, Y6
-	VPADDQ         constantabc3ffffffffffc7<>+0(SB), Y1, Y1
-	VPADDQ         constant582bffffffffffd9<>+0(SB), Y4, Y4
-	VPADDQ         constant493ffffffffffe2<>+0(SB), Y3, Y3
-	VPADDQ         constantb0fbffffffffffeb<>+0(SB), Y5, Y5
-	VPADDQ         constant5d63fffffffffff4<>+0(SB), Y6, Y6
-	VPAND          Y1, Y2, Y8
-	VPSRLQ         $0x33, Y6, Y9
-	VPMULUDQ       constant13<>+0(SB), Y9, Y9
-	VPADDQ         Y8, Y9, Y8
-	VPAND          Y4, Y2, Y9
-	VPSRLQ         $0x33, Y1, Y1
-	VPADDQ         Y9, Y1, Y1
-	VPAND          Y3, Y2, Y9
-	VPSRLQ         $0x33, Y4, Y4
-	VPADDQ         Y9, Y4, Y4
-	VPAND          Y5, Y2, Y9
-	VPSRLQ         $0x33, Y3, Y3
-	VPADDQ         Y9, Y3, Y3
-	VPAND          Y6, Y2, Y6
-	VPSRLQ         $0x33, Y5, Y5
-	VPADDQ         Y6, Y5, Y5
-	VPADDQ         Y7, Y8, Y6
-	VSUBPD         Y14, Y6, Y6
-	VPADDQ         Y7, Y1, Y1
-	VSUBPD         Y14, Y1, Y1
-	VPADDQ         Y7, Y4, Y4
-	VSUBPD         Y14, Y4, Y4
-	VPADDQ         Y7, Y3, Y3
-	VSUBPD         Y14, Y3, Y3
-	VPADDQ         Y7, Y5, Y5
-	VSUBPD         Y14, Y5, Y5
-	VMOVDQU        constant4668000000000000<>+0(SB), Y7
-	VMOVAPD        Y7, Y8
-	VMOVDQU        320(R11), Y9
-	VMOVDQU        256(R11), Y14
-	VFMADD231PD    Y9, Y14, Y8
-	VMOVDQU        constant4668000000000003<>+0(SB), Y15
-	VMOVDQU        Y13, 288(R11)
-	VSUBPD         Y15, Y8, Y13
-	VFMSUB231PD    Y9, Y14, Y13
-	VMOVDQU        Y12, 352(R11)
-	VMOVAPD        Y7, Y12
-	VMOVDQU        Y11, 384(R11)
-	VMOVDQU        224(R11), Y11
-	VFMADD231PD    Y11, Y9, Y12
-	VMOVDQU        Y10, 416(R11)
-	VSUBPD         Y15, Y12, Y10
-	VFMSUB231PD    Y9, Y11, Y10
-	VMOVDQU        Y0, 448(R11)
-	VMOVAPD        Y12, Y0
-	VMOVDQU        Y5, 480(R11)
-	VMOVDQU        192(R11), Y5
-	VFMADD231PD    Y5, Y14, Y0
-	VSUBPD         Y12, Y0, Y12
-	VFMSUB231PD    Y5, Y14, Y12
-	VADDPD         Y10, Y12, Y12
-	VPADDQ         Y8, Y12, Y8
-	VMOVAPD        Y7, Y10
-	VMOVDQU        160(R11), Y12
-	VFMADD231PD    Y12, Y9, Y10
-	VMOVDQU        Y3, 512(R11)
-	VSUBPD         Y15, Y10, Y3
-	VFMSUB231PD    Y9, Y12, Y3
-	VMOVDQU        Y4, 544(R11)
-	VMOVAPD        Y10, Y4
-	VFMADD231PD    Y5, Y11, Y4
-	VSUBPD         Y10, Y4, Y10
-	VFMSUB231PD    Y5, Y11, Y10
-	VADDPD         Y3, Y10, Y10
-	VPADDQ         Y0, Y10, Y0
-	VMOVAPD        Y7, Y3
-	VMOVDQU        128(R11), Y10
-	VFMADD231PD    Y10, Y14, Y3
-	VMOVDQU        Y1, 576(R11)
-	VSUBPD         Y15, Y3, Y1
-	VFMSUB231PD    Y10, Y14, Y1
-	VPADDQ         Y4, Y3, Y3
-	VPADDQ         Y0, Y1, Y0
-	VMOVAPD        Y7, Y1
-	VMOVDQU        96(R11), Y4
-	VFMADD231PD    Y4, Y9, Y1
-	VMOVDQU        Y6, 608(R11)
-	VSUBPD         Y15, Y1, Y6
-	VFMSUB231PD    Y9, Y4, Y6
-	VMOVAPD        Y1, Y2
-	VFMADD231PD    Y5, Y12, Y2
-	VSUBPD         Y1, Y2, Y1
-	VFMSUB231PD    Y5, Y12, Y1
-	VADDPD         Y6, Y1, Y1
-	VPADDQ         Y3, Y1, Y1
-	VMOVAPD        Y7, Y3
-	VFMADD231PD    Y10, Y11, Y3
-	VSUBPD         Y15, Y3, Y6
+	VPADDQ         Y2, Y3, Y2
+	VPADDQ         Y0, Y14, Y0
+	VMOVDQU        1792(AX), Y3
+	VPBROADCASTQ   1024(SI), Y14
+	VMOVDQU        Y1, 160(R11)
+	VPBROADCASTQ   384(SI), Y1
+	VBLENDVPD      Y7, Y1, Y14, Y1
+	VMOVAPD        Y9, Y14
+	VFMADD231PD    Y4, Y3, Y14
+	VMOVDQU        Y0, 192(R11)
+	VSUBPD         Y15, Y14, Y0
+	VFMSUB231PD    Y4, Y3, Y0
+	VMOVDQU        Y8, 224(R11)
+	VMOVAPD        Y14, Y8
+	VFMADD231PD    Y12, Y13, Y8
+	VSUBPD         Y14, Y8, Y14
+	VFMSUB231PD    Y12, Y13, Y14
+	VADDPD         Y0, Y14, Y14
+	VPADDQ         Y2, Y14, Y0
+	VMOVAPD        Y9, Y2
+	VFMADD231PD    Y5, Y11, Y2
+	VSUBPD         Y15, Y2, Y14
+	VFMSUB231PD    Y5, Y11, Y14
+	VMOVDQU        Y10, 256(R11)
+	VMOVAPD        Y2, Y10
+	VFMADD231PD    Y1, Y6, Y10
+	VSUBPD         Y2, Y10, Y2
+	VFMSUB231PD    Y1, Y6, Y2
+	VADDPD         Y14, Y2, Y2
+	VPADDQ         Y8, Y10, Y8
+	VPADDQ         Y0, Y2, Y0
+	VMOVDQU        1856(AX), Y2
+	VPBROADCASTQ   1152(SI), Y10
+	VPBROADCASTQ   512(SI), Y14
+	VBLENDVPD      Y7, Y14, Y10, Y10
+	VMOVAPD        Y9, Y14
+	VFMADD231PD    Y4, Y2, Y14
+	VSUBPD         Y15, Y14, Y7
+	VFMSUB231PD    Y4, Y2, Y7
+	VMOVAPD        Y14, Y4
+	VFMADD231PD    Y12, Y3, Y4
+	VSUBPD         Y14, Y4, Y14
+	VFMSUB231PD    Y12, Y3, Y14
+	VADDPD         Y7, Y14, Y14
+	VPADDQ         Y8, Y14, Y7
+	VMOVAPD        Y9, Y8
+	VFMADD231PD    Y5, Y13, Y8
+	VSUBPD         Y15, Y8, Y14
+	VFMSUB231PD    Y5, Y13, Y14
+	VMOVDQU        Y0, 288(R11)
+	VMOVAPD        Y8, Y0
+	VFMADD231PD    Y1, Y11, Y0
+	VSUBPD         Y8, Y0, Y8
+	VFMSUB231PD    Y1, Y11, Y8
+	VADDPD         Y14, Y8, Y8
+	VPADDQ         Y4, Y0, Y0
+	VPADDQ         Y7, Y8, Y4
+	VMOVAPD        Y9, Y7
+	VFMADD231PD    Y10, Y6, Y7
+	VSUBPD         Y15, Y7, Y8
+	VFMSUB231PD    Y10, Y6, Y8
+	VPADDQ         Y0, Y7, Y0
+	VPADDQ         Y4, Y8, Y4
+	VMOVAPD        Y9, Y6
+	VFMADD231PD    Y12, Y2, Y6
+	VSUBPD         Y15, Y6, Y7
+	VFMSUB231PD    Y12, Y2, Y7
+	VMOVAPD        Y6, Y8
+	VFMADD231PD    Y5, Y3, Y8
+	VSUBPD         Y6, Y8, Y6
+	VFMSUB231PD    Y5, Y3, Y6
+	VADDPD         Y7, Y6, Y6
+	VPADDQ         Y0, Y6, Y0
+	VMOVAPD        Y9, Y6
+	VFMADD231PD    Y1, Y13, Y6
+	VSUBPD         Y15, Y6, Y7
+	VFMSUB231PD    Y1, Y13, Y7
+	VMOVAPD        Y6, Y12
+	VFMADD231PD    Y10, Y11, Y12
+	VSUBPD         Y6, Y12, Y6
 	VFMSUB231PD    Y10, Y11, Y6
-	VMOVDQU        Y0, 640(R11)
-	VMOVAPD        Y3, Y0
-	VMOVDQU        Y8, 672(R11)
-	VMOVDQU        64(R11), Y8
-	VFMADD231PD    Y8, Y14, Y0
-	VSUBPD         Y3, Y0, Y3
-	VFMSUB231PD    Y8, Y14, Y3
-	VADDPD         Y6, Y3, Y3
-	VPADDQ         Y2, Y0, Y0
-	VPADDQ         Y1, Y3, Y1
-	VMOVAPD        Y7, Y2
-	VMOVDQU        32(R11), Y3
-	VFMADD231PD    Y3, Y9, Y2
-	VSUBPD         Y15, Y2, Y6
-	VFMSUB231PD    Y9, Y3, Y6
-	VMOVAPD        Y2, Y9
-	VFMADD231PD    Y5, Y4, Y9
-	VSUBPD         Y2, Y9, Y2
-	VFMSUB231PD    Y5, Y4, Y2
-	VADDPD         Y6, Y2, Y2
-	VPADDQ         Y0, Y2, Y0
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y10, Y12, Y2
-	VSUBPD         Y15, Y2, Y6
-	VFMSUB231PD    Y10, Y12, Y6
-	VMOVDQU        Y1, 704(R11)
-	VMOVAPD        Y2, Y1
-	VFMADD231PD    Y8, Y11, Y1
-	VSUBPD         Y2, Y1, Y2
-	VFMSUB231PD    Y8, Y11, Y2
-	VADDPD         Y6, Y2, Y2
-	VPADDQ         Y9, Y1, Y1
-	VPADDQ         Y0, Y2, Y0
-	VMOVAPD        Y7, Y2
-	VMOVDQU        (R11), Y6
-	VFMADD231PD    Y6, Y14, Y2
-	VSUBPD         Y15, Y2, Y9
-	VFMSUB231PD    Y6, Y14, Y9
-	VPADDQ         Y1, Y2, Y1
-	VPADDQ         Y0, Y9, Y0
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y5, Y3, Y2
-	VSUBPD         Y15, Y2, Y9
-	VFMSUB231PD    Y5, Y3, Y9
-	VMOVAPD        Y2, Y5
-	VFMADD231PD    Y10, Y4, Y5
-	VSUBPD         Y2, Y5, Y2
-	VFMSUB231PD    Y10, Y4, Y2
-	VADDPD         Y9, Y2, Y2
-	VPADDQ         Y1, Y2, Y1
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y8, Y12, Y2
-	VSUBPD         Y15, Y2, Y9
-	VFMSUB231PD    Y8, Y12, Y9
-	VMOVAPD        Y2, Y14
-	VFMADD231PD    Y6, Y11, Y14
-	VSUBPD         Y2, Y14, Y2
-	VFMSUB231PD    Y6, Y11, Y2
-	VADDPD         Y9, Y2, Y2
-	VPADDQ         Y5, Y14, Y5
-	VPADDQ         Y1, Y2, Y1
-	VPADDQ         Y13, Y1, Y2
-	VPADDQ         Y1, Y1, Y9
-	VPADDQ         Y2, Y9, Y2
+	VADDPD         Y7, Y6, Y6
+	VPADDQ         Y8, Y12, Y7
+	VPADDQ         Y0, Y6, Y0
+	VPADDQ         256(R11), Y0, Y6
+	VPADDQ         Y0, Y0, Y8
+	VPADDQ         Y6, Y8, Y6
+	VPSLLQ         $0x04, Y0, Y0
+	VPADDQ         Y6, Y0, Y0
+	VMOVAPD        Y9, Y6
+	VFMADD231PD    Y5, Y2, Y6
+	VSUBPD         Y15, Y6, Y8
+	VFMSUB231PD    Y5, Y2, Y8
+	VMOVAPD        Y6, Y5
+	VFMADD231PD    Y1, Y3, Y5
+	VSUBPD         Y6, Y5, Y6
+	VFMSUB231PD    Y1, Y3, Y6
+	VADDPD         Y8, Y6, Y6
+	VPADDQ         Y7, Y6, Y6
+	VMOVAPD        Y9, Y7
+	VFMADD231PD    Y10, Y13, Y7
+	VSUBPD         Y15, Y7, Y8
+	VFMSUB231PD    Y10, Y13, Y8
+	VPADDQ         Y5, Y7, Y5
+	VPADDQ         Y6, Y8, Y6
+	VPADDQ         224(R11), Y6, Y7
+	VPADDQ         Y6, Y6, Y8
+	VPADDQ         Y7, Y8, Y7
+	VPSLLQ         $0x04, Y6, Y6
+	VPADDQ         Y7, Y6, Y6
+	VMOVAPD        Y9, Y7
+	VFMADD231PD    Y1, Y2, Y7
+	VSUBPD         Y15, Y7, Y8
+	VFMSUB231PD    Y1, Y2, Y8
+	VMOVAPD        Y7, Y1
+	VFMADD231PD    Y10, Y3, Y1
+	VSUBPD         Y7, Y1, Y7
+	VFMSUB231PD    Y10, Y3, Y7
+	VADDPD         Y8, Y7, Y7
+	VPADDQ         Y5, Y7, Y3
+	VPADDQ         192(R11), Y3, Y5
+	VPADDQ         Y3, Y3, Y7
+	VPADDQ         Y5, Y7, Y5
+	VPSLLQ         $0x04, Y3, Y3
+	VPADDQ         Y5, Y3, Y3
+	VMOVAPD        Y9, Y5
+	VFMADD231PD    Y10, Y2, Y5
+	VSUBPD         Y15, Y5, Y7
+	VFMSUB231PD    Y10, Y2, Y7
+	VPADDQ         Y1, Y7, Y1
+	VPADDQ         288(R11), Y1, Y2
+	VPADDQ         Y1, Y1, Y7
+	VPADDQ         Y2, Y7, Y2
 	VPSLLQ         $0x04, Y1, Y1
 	VPADDQ         Y2, Y1, Y1
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y10, Y3, Y2
-	VSUBPD         Y15, Y2, Y9
-	VFMSUB231PD    Y10, Y3, Y9
-	VMOVAPD        Y2, Y13
-	VFMADD231PD    Y8, Y4, Y13
-	VSUBPD         Y2, Y13, Y2
-	VFMSUB231PD    Y8, Y4, Y2
-	VADDPD         Y9, Y2, Y2
-	VPADDQ         Y5, Y2, Y2
-	VMOVAPD        Y7, Y5
-	VFMADD231PD    Y6, Y12, Y5
-	VSUBPD         Y15, Y5, Y9
-	VFMSUB231PD    Y6, Y12, Y9
-	VPADDQ         Y13, Y5, Y5
-	VPADDQ         Y2, Y9, Y2
-	VPADDQ         672(R11), Y2, Y9
-	VPADDQ         Y2, Y2, Y13
-	VPADDQ         Y9, Y13, Y9
-	VPSLLQ         $0x04, Y2, Y2
-	VPADDQ         Y9, Y2, Y2
-	VMOVAPD        Y7, Y9
-	VFMADD231PD    Y8, Y3, Y9
-	VSUBPD         Y15, Y9, Y13
-	VFMSUB231PD    Y8, Y3, Y13
-	VMOVAPD        Y9, Y14
-	VFMADD231PD    Y6, Y4, Y14
-	VSUBPD         Y9, Y14, Y9
-	VFMSUB231PD    Y6, Y4, Y9
-	VADDPD         Y13, Y9, Y9
-	VPADDQ         Y5, Y9, Y5
-	VPADDQ         640(R11), Y5, Y9
-	VPADDQ         Y5, Y5, Y13
-	VPADDQ         Y9, Y13, Y9
-	VPSLLQ         $0x04, Y5, Y5
-	VPADDQ         Y9, Y5, Y5
-	VMOVAPD        Y7, Y9
-	VFMADD231PD    Y6, Y3, Y9
-	VSUBPD         Y15, Y9, Y13
-	VFMSUB231PD    Y6, Y3, Y13
-	VPADDQ         Y14, Y13, Y13
-	VPADDQ         704(R11), Y13, Y14
-	VPADDQ         Y13, Y13, Y6
-	VPADDQ         Y14, Y6, Y6
-	VPSLLQ         $0x04, Y13, Y13
-	VPADDQ         Y6, Y13, Y6
-	VPADDQ         Y0, Y9, Y0
-	VPADDQ         Y9, Y9, Y13
-	VPADDQ         Y0, Y13, Y0
-	VPSLLQ         $0x04, Y9, Y9
-	VPADDQ         Y0, Y9, Y0
-	VPADDQ         constant1747ffffffffff55<>+0(SB), Y1, Y1
-	VPADDQ         constanta27ffffffffffc1<>+0(SB), Y2, Y2
-	VPADDQ         constantc3afffffffffffcf<>+0(SB), Y5, Y5
-	VPADDQ         constantb68fffffffffffdc<>+0(SB), Y6, Y6
-	VPADDQ         constant7017ffffffffffea<>+0(SB), Y0, Y0
-	VMOVDQU        constant7ffffffffffff<>+0(SB), Y9
-	VPAND          Y9, Y1, Y13
-	VPSRLQ         $0x33, Y0, Y14
+	VPADDQ         Y4, Y5, Y2
+	VPADDQ         Y5, Y5, Y4
+	VPADDQ         Y2, Y4, Y2
+	VPSLLQ         $0x04, Y5, Y4
+	VPADDQ         Y2, Y4, Y2
+	VPSUBQ         160(R11), Y0, Y4
+	VPSUBQ         128(R11), Y6, Y5
+	VPSUBQ         96(R11), Y3, Y7
+	VPSUBQ         64(R11), Y1, Y8
+	VPSUBQ         (R11), Y2, Y10
+	VPADDQ         constant4403fffffffff680<>+0(SB), Y4, Y4
+	VMOVDQU        constant4403ffffffffff80<>+0(SB), Y11
+	VPADDQ         Y11, Y5, Y5
+	VPADDQ         Y11, Y7, Y7
+	VPADDQ         Y11, Y8, Y8
+	VPADDQ         Y11, Y10, Y10
+	VMOVDQU        constant4007ffffffffffff<>+0(SB), Y12
+	VPAND          Y12, Y4, Y13
+	VPSRLQ         $0x33, Y10, Y14
 	VPMULUDQ       constant13<>+0(SB), Y14, Y14
 	VPADDQ         Y13, Y14, Y13
-	VPAND          Y2, Y9, Y14
-	VPSRLQ         $0x33, Y1, Y1
-	VPADDQ         Y14, Y1, Y1
-	VPAND          Y5, Y9, Y14
-	VPSRLQ         $0x33, Y2, Y2
-	VPADDQ         Y14, Y2, Y2
-	VPAND          Y6, Y9, Y14
+	VSUBPD         constant4004000000009800<>+0(SB), Y13, Y13
+	VPAND          Y5, Y12, Y14
+	VPSRLQ         $0x33, Y4, Y4
+	VPADDQ         Y14, Y4, Y4
+	VMOVDQU        constant4004000000000800<>+0(SB), Y14
+	VSUBPD         Y14, Y4, Y4
+	VPAND          Y7, Y12, Y11
 	VPSRLQ         $0x33, Y5, Y5
-	VPADDQ         Y14, Y5, Y5
-	VPAND          Y0, Y9, Y0
+	VPADDQ         Y11, Y5, Y5
+	VSUBPD         Y14, Y5, Y5
+	VPAND          Y8, Y12, Y11
+	VPSRLQ         $0x33, Y7, Y7
+	VPADDQ         Y11, Y7, Y7
+	VSUBPD         Y14, Y7, Y7
+	VPAND          Y10, Y12, Y10
+	VPSRLQ         $0x33, Y8, Y8
+	VPADDQ         Y10, Y8, Y8
+	VSUBPD         Y14, Y8, Y8
+	VPADDQ         160(R11), Y0, Y0
+	VPADDQ         128(R11), Y6, Y6
+	VPADDQ         96(R11), Y3, Y3
+	VPADDQ         64(R11), Y1, Y1
+	VPADDQ         (R11), Y2, Y2
+	VPADDQ         constant3693fffffffffeaa<>+0(SB), Y0, Y0
+	VPADDQ         constant36d3ffffffffff82<>+0(SB), Y6, Y6
+	VPADDQ         constantc463ffffffffff9e<>+0(SB), Y3, Y3
+	VPADDQ         constantc4a3ffffffffffb8<>+0(SB), Y1, Y1
+	VPADDQ         constant5233ffffffffffd4<>+0(SB), Y2, Y2
+	VPAND          Y0, Y12, Y10
+	VPSRLQ         $0x33, Y2, Y11
+	VPMULUDQ       constant13<>+0(SB), Y11, Y11
+	VPADDQ         Y10, Y11, Y10
+	VSUBPD         constant4004000000009800<>+0(SB), Y10, Y10
+	VPAND          Y6, Y12, Y11
+	VPSRLQ         $0x33, Y0, Y0
+	VPADDQ         Y11, Y0, Y0
+	VSUBPD         Y14, Y0, Y0
+	VPAND          Y3, Y12, Y11
 	VPSRLQ         $0x33, Y6, Y6
-	VPADDQ         Y0, Y6, Y0
-	VMOVDQU        Y13, 2240(AX)
-	VMOVDQU        Y1, 2304(AX)
-	VMOVDQU        Y2, 2368(AX)
-	VMOVDQU        Y5, 2432(AX)
-	VMOVDQU        Y0, 2496(AX)
-	VMOVAPD        Y7, Y0
-	VMOVDQU        608(R11), Y1
-	VMOVDQU        256(R11), Y2
-	VFMADD231PD    Y1, Y2, Y0
-	VSUBPD         Y15, Y0, Y5
-	VFMSUB231PD    Y1, Y2, Y5
-	VMOVAPD        Y7, Y6
-	VFMADD231PD    Y1, Y11, Y6
-	VSUBPD         Y15, Y6, Y13
-	VFMSUB231PD    Y1, Y11, Y13
-	VMOVAPD        Y6, Y14
-	VMOVDQU        576(R11), Y9
-	VFMADD231PD    Y9, Y2, Y14
-	VSUBPD         Y6, Y14, Y6
-	VFMSUB231PD    Y9, Y2, Y6
-	VADDPD         Y13, Y6, Y6
-	VPADDQ         Y0, Y6, Y0
-	VMOVAPD        Y7, Y6
-	VFMADD231PD    Y1, Y12, Y6
-	VSUBPD         Y15, Y6, Y13
-	VFMSUB231PD    Y1, Y12, Y13
-	VMOVAPD        Y6, Y8
-	VFMADD231PD    Y9, Y11, Y8
-	VSUBPD         Y6, Y8, Y6
-	VFMSUB231PD    Y9, Y11, Y6
-	VADDPD         Y13, Y6, Y6
-	VPADDQ         Y14, Y6, Y6
-	VMOVAPD        Y7, Y13
-	VMOVDQU        544(R11), Y14
-	VFMADD231PD    Y14, Y2, Y13
-	VSUBPD         Y15, Y13, Y10
-	VFMSUB231PD    Y14, Y2, Y10
-	VPADDQ         Y8, Y13, Y8
-	VPADDQ         Y6, Y10, Y6
-	VMOVAPD        Y7, Y10
-	VFMADD231PD    Y1, Y4, Y10
+	VPADDQ         Y11, Y6, Y6
+	VSUBPD         Y14, Y6, Y6
+	VPAND          Y1, Y12, Y11
+	VPSRLQ         $0x33, Y3, Y3
+	VPADDQ         Y11, Y3, Y3
+	VSUBPD         Y14, Y3, Y3
+	VPAND          Y2, Y12, Y2
+	VPSRLQ         $0x33, Y1, Y1
+	VPADDQ         Y2, Y1, Y1
+	VSUBPD         Y14, Y1, Y1
+	VPBROADCASTQ   1280(SI), Y2
+	VPBROADCASTQ   1920(SI), Y11
+	VMOVDQU        Y8, (R11)
+	VMOVDQU        32(R11), Y8
+	VBLENDVPD      Y8, Y11, Y2, Y2
+	VMOVDQU        2240(AX), Y11
+	VMOVDQU        Y1, 64(R11)
+	VMOVAPD        Y9, Y1
+	VFMADD231PD    Y2, Y11, Y1
+	VMOVDQU        Y7, 96(R11)
+	VSUBPD         Y15, Y1, Y7
+	VFMSUB231PD    Y2, Y11, Y7
+	VMOVDQU        Y3, 128(R11)
+	VMOVDQU        2304(AX), Y3
+	VMOVDQU        Y5, 160(R11)
+	VPBROADCASTQ   1408(SI), Y5
+	VMOVDQU        Y6, 192(R11)
+	VPBROADCASTQ   2048(SI), Y6
+	VBLENDVPD      Y8, Y6, Y5, Y5
+	VMOVAPD        Y9, Y6
+	VFMADD231PD    Y2, Y3, Y6
+	VMOVDQU        Y4, 224(R11)
+	VSUBPD         Y15, Y6, Y4
+	VFMSUB231PD    Y2, Y3, Y4
+	VMOVDQU        Y0, 256(R11)
+	VMOVAPD        Y6, Y0
+	VFMADD231PD    Y5, Y11, Y0
+	VSUBPD         Y6, Y0, Y6
+	VFMSUB231PD    Y5, Y11, Y6
+	VADDPD         Y4, Y6, Y6
+	VPADDQ         Y1, Y6, Y1
+	VMOVDQU        2368(AX), Y4
+	VPBROADCASTQ   1536(SI), Y6
+	VMOVDQU        Y10, 288(R11)
+	VPBROADCASTQ   2176(SI), Y10
+	VBLENDVPD      Y8, Y10, Y6, Y6
+	VMOVAPD        Y9, Y10
+	VFMADD231PD    Y2, Y4, Y10
+	VMOVDQU        Y13, 320(R11)
 	VSUBPD         Y15, Y10, Y13
-	VFMSUB231PD    Y1, Y4, Y13
-	VMOVDQU        Y6, 640(R11)
-	VMOVAPD        Y10, Y6
-	VFMADD231PD    Y9, Y12, Y6
-	VSUBPD         Y10, Y6, Y10
-	VFMSUB231PD    Y9, Y12, Y10
+	VFMSUB231PD    Y2, Y4, Y13
+	VMOVAPD        Y10, Y14
+	VFMADD231PD    Y5, Y3, Y14
+	VSUBPD         Y10, Y14, Y10
+	VFMSUB231PD    Y5, Y3, Y10
 	VADDPD         Y13, Y10, Y10
-	VPADDQ         Y8, Y10, Y8
-	VMOVAPD        Y7, Y10
-	VFMADD231PD    Y14, Y11, Y10
+	VPADDQ         Y0, Y10, Y0
+	VMOVAPD        Y9, Y10
+	VFMADD231PD    Y6, Y11, Y10
 	VSUBPD         Y15, Y10, Y13
-	VFMSUB231PD    Y14, Y11, Y13
-	VMOVDQU        Y0, 672(R11)
-	VMOVAPD        Y10, Y0
-	VMOVDQU        Y5, 704(R11)
-	VMOVDQU        512(R11), Y5
-	VFMADD231PD    Y5, Y2, Y0
-	VSUBPD         Y10, Y0, Y10
-	VFMSUB231PD    Y5, Y2, Y10
-	VADDPD         Y13, Y10, Y10
-	VPADDQ         Y6, Y0, Y0
-	VPADDQ         Y8, Y10, Y6
-	VMOVAPD        Y7, Y8
-	VFMADD231PD    Y1, Y3, Y8
-	VSUBPD         Y15, Y8, Y10
-	VFMSUB231PD    Y1, Y3, Y10
-	VMOVAPD        Y8, Y13
-	VFMADD231PD    Y9, Y4, Y13
-	VSUBPD         Y8, Y13, Y8
-	VFMSUB231PD    Y9, Y4, Y8
-	VADDPD         Y10, Y8, Y8
-	VPADDQ         Y0, Y8, Y0
-	VMOVAPD        Y7, Y8
-	VFMADD231PD    Y14, Y12, Y8
-	VSUBPD         Y15, Y8, Y10
-	VFMSUB231PD    Y14, Y12, Y10
-	VMOVAPD        Y8, Y1
-	VFMADD231PD    Y5, Y11, Y1
-	VSUBPD         Y8, Y1, Y8
-	VFMSUB231PD    Y5, Y11, Y8
-	VADDPD         Y10, Y8, Y8
-	VPADDQ         Y13, Y1, Y1
-	VPADDQ         Y0, Y8, Y0
-	VMOVAPD        Y7, Y8
-	VMOVDQU        480(R11), Y10
-	VFMADD231PD    Y10, Y2, Y8
-	VSUBPD         Y15, Y8, Y13
-	VFMSUB231PD    Y10, Y2, Y13
-	VPADDQ         Y1, Y8, Y1
+	VFMSUB231PD    Y6, Y11, Y13
+	VPADDQ         Y14, Y10, Y10
 	VPADDQ         Y0, Y13, Y0
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y9, Y3, Y2
-	VSUBPD         Y15, Y2, Y8
-	VFMSUB231PD    Y9, Y3, Y8
-	VMOVAPD        Y2, Y13
-	VFMADD231PD    Y14, Y4, Y13
-	VSUBPD         Y2, Y13, Y2
-	VFMSUB231PD    Y14, Y4, Y2
-	VADDPD         Y8, Y2, Y2
+	VMOVDQU        2432(AX), Y13
+	VPBROADCASTQ   1664(SI), Y14
+	VPBROADCASTQ   2304(SI), Y12
+	VBLENDVPD      Y8, Y12, Y14, Y12
+	VMOVAPD        Y9, Y14
+	VFMADD231PD    Y2, Y13, Y14
+	VMOVDQU        Y0, 352(R11)
+	VSUBPD         Y15, Y14, Y0
+	VFMSUB231PD    Y2, Y13, Y0
+	VMOVDQU        Y1, 384(R11)
+	VMOVAPD        Y14, Y1
+	VFMADD231PD    Y5, Y4, Y1
+	VSUBPD         Y14, Y1, Y14
+	VFMSUB231PD    Y5, Y4, Y14
+	VADDPD         Y0, Y14, Y14
+	VPADDQ         Y10, Y14, Y0
+	VMOVAPD        Y9, Y10
+	VFMADD231PD    Y6, Y3, Y10
+	VSUBPD         Y15, Y10, Y14
+	VFMSUB231PD    Y6, Y3, Y14
+	VMOVDQU        Y7, 416(R11)
+	VMOVAPD        Y10, Y7
+	VFMADD231PD    Y12, Y11, Y7
+	VSUBPD         Y10, Y7, Y10
+	VFMSUB231PD    Y12, Y11, Y10
+	VADDPD         Y14, Y10, Y10
+	VPADDQ         Y1, Y7, Y1
+	VPADDQ         Y0, Y10, Y0
+	VMOVDQU        2496(AX), Y7
+	VPBROADCASTQ   1792(SI), Y10
+	VPBROADCASTQ   2432(SI), Y14
+	VBLENDVPD      Y8, Y14, Y10, Y8
+	VMOVAPD        Y9, Y10
+	VFMADD231PD    Y2, Y7, Y10
+	VSUBPD         Y15, Y10, Y14
+	VFMSUB231PD    Y2, Y7, Y14
+	VMOVAPD        Y10, Y2
+	VFMADD231PD    Y5, Y13, Y2
+	VSUBPD         Y10, Y2, Y10
+	VFMSUB231PD    Y5, Y13, Y10
+	VADDPD         Y14, Y10, Y10
+	VPADDQ         Y1, Y10, Y1
+	VMOVAPD        Y9, Y10
+	VFMADD231PD    Y6, Y4, Y10
+	VSUBPD         Y15, Y10, Y14
+	VFMSUB231PD    Y6, Y4, Y14
+	VMOVDQU        Y0, 32(R11)
+	VMOVAPD        Y10, Y0
+	VFMADD231PD    Y12, Y3, Y0
+	VSUBPD         Y10, Y0, Y10
+	VFMSUB231PD    Y12, Y3, Y10
+	VADDPD         Y14, Y10, Y10
+	VPADDQ         Y2, Y0, Y0
+	VPADDQ         Y1, Y10, Y1
+	VMOVAPD        Y9, Y2
+	VFMADD231PD    Y8, Y11, Y2
+	VSUBPD         Y15, Y2, Y10
+	VFMSUB231PD    Y8, Y11, Y10
+	VPADDQ         Y0, Y2, Y0
+	VPADDQ         Y1, Y10, Y1
+	VMOVAPD        Y9, Y2
+	VFMADD231PD    Y5, Y7, Y2
+	VSUBPD         Y15, Y2, Y10
+	VFMSUB231PD    Y5, Y7, Y10
+	VMOVAPD        Y2, Y5
+	VFMADD231PD    Y6, Y13, Y5
+	VSUBPD         Y2, Y5, Y2
+	VFMSUB231PD    Y6, Y13, Y2
+	VADDPD         Y10, Y2, Y2
+	VPADDQ         Y0, Y2, Y0
+	VMOVAPD        Y9, Y2
+	VFMADD231PD    Y12, Y4, Y2
+	VSUBPD         Y15, Y2, Y10
+	VFMSUB231PD    Y12, Y4, Y10
+	VMOVAPD        Y2, Y11
+	VFMADD231PD    Y8, Y3, Y11
+	VSUBPD         Y2, Y11, Y2
+	VFMSUB231PD    Y8, Y3, Y2
+	VADDPD         Y10, Y2, Y2
+	VPADDQ         Y5, Y11, Y3
+	VPADDQ         Y0, Y2, Y0
+	VPADDQ         416(R11), Y0, Y2
+	VPADDQ         Y0, Y0, Y5
+	VPADDQ         Y2, Y5, Y2
+	VPSLLQ         $0x04, Y0, Y0
+	VPADDQ         Y2, Y0, Y0
+	VMOVAPD        Y9, Y2
+	VFMADD231PD    Y6, Y7, Y2
+	VSUBPD         Y15, Y2, Y5
+	VFMSUB231PD    Y6, Y7, Y5
+	VMOVAPD        Y2, Y6
+	VFMADD231PD    Y12, Y13, Y6
+	VSUBPD         Y2, Y6, Y2
+	VFMSUB231PD    Y12, Y13, Y2
+	VADDPD         Y5, Y2, Y2
+	VPADDQ         Y3, Y2, Y2
+	VMOVAPD        Y9, Y3
+	VFMADD231PD    Y8, Y4, Y3
+	VSUBPD         Y15, Y3, Y5
+	VFMSUB231PD    Y8, Y4, Y5
+	VPADDQ         Y6, Y3, Y3
+	VPADDQ         Y2, Y5, Y2
+	VPADDQ         384(R11), Y2, Y4
+	VPADDQ         Y2, Y2, Y5
+	VPADDQ         Y4, Y5, Y4
+	VPSLLQ         $0x04, Y2, Y2
+	VPADDQ         Y4, Y2, Y2
+	VMOVAPD        Y9, Y4
+	VFMADD231PD    Y12, Y7, Y4
+	VSUBPD         Y15, Y4, Y5
+	VFMSUB231PD    Y12, Y7, Y5
+	VMOVAPD        Y4, Y6
+	VFMADD231PD    Y8, Y13, Y6
+	VSUBPD         Y4, Y6, Y4
+	VFMSUB231PD    Y8, Y13, Y4
+	VADDPD         Y5, Y4, Y4
+	VPADDQ         Y3, Y4, Y3
+	VPADDQ         352(R11), Y3, Y4
+	VPADDQ         Y3, Y3, Y5
+	VPADDQ         Y4, Y5, Y4
+	VPSLLQ         $0x04, Y3, Y3
+	VPADDQ         Y4, Y3, Y3
+	VMOVAPD        Y9, Y4
+	VFMADD231PD    Y8, Y7, Y4
+	VSUBPD         Y15, Y4, Y5
+	VFMSUB231PD    Y8, Y7, Y5
+	VPADDQ         Y6, Y5, Y5
+	VPADDQ         32(R11), Y5, Y6
+	VPADDQ         Y5, Y5, Y7
+	VPADDQ         Y6, Y7, Y6
+	VPSLLQ         $0x04, Y5, Y5
+	VPADDQ         Y6, Y5, Y5
+	VPADDQ         Y1, Y4, Y1
+	VPADDQ         Y4, Y4, Y6
+	VPADDQ         Y1, Y6, Y1
+	VPSLLQ         $0x04, Y4, Y4
+	VPADDQ         Y1, Y4, Y1
+	VMOVDQU        1920(AX), Y4
+	VMOVDQU        1984(AX), Y6
+	VMOVDQU        2048(AX), Y7
+	VMOVDQU        2112(AX), Y8
+	VMOVDQU        2176(AX), Y10
+	VPADDQ         Y4, Y4, Y4
+	VPADDQ         Y6, Y6, Y6
+	VPADDQ         Y7, Y7, Y7
+	VPADDQ         Y8, Y8, Y8
+	VPADDQ         Y10, Y10, Y10
+	VPSUBQ         Y0, Y4, Y11
+	VPSUBQ         Y2, Y6, Y12
+	VPSUBQ         Y3, Y7, Y13
+	VPSUBQ         Y5, Y8, Y14
+	VPSUBQ         Y1, Y10, Y15
+	VPADDQ         constantc8bbfffffffff72b<>+0(SB), Y11, Y11
+	VPADDQ         constant489bffffffffffbf<>+0(SB), Y12, Y12
+	VPADDQ         constant1d3ffffffffffb1<>+0(SB), Y13, Y13
+	VPADDQ         constant81b3ffffffffffa4<>+0(SB), Y14, Y14
+	VPADDQ         constant3aebffffffffff96<>+0(SB), Y15, Y15
+	VMOVDQU        constant4007ffffffffffff<>+0(SB), Y9
+	VMOVDQU        Y1, 32(R11)
+	VPAND          Y9, Y11, Y1
+	VMOVDQU        Y10, 352(R11)
+	VPSRLQ         $0x33, Y15, Y10
+	VPMULUDQ       constant13<>+0(SB), Y10, Y10
+	VPADDQ         Y1, Y10, Y1
+	VSUBPD         constant4004000000009800<>+0(SB), Y1, Y1
+	VPAND          Y12, Y9, Y10
+	VPSRLQ         $0x33, Y11, Y11
+	VPADDQ         Y10, Y11, Y10
+	VMOVDQU        constant4004000000000800<>+0(SB), Y11
+	VSUBPD         Y11, Y10, Y10
+	VMOVDQU        Y10, 384(R11)
+	VPAND          Y13, Y9, Y10
+	VPSRLQ         $0x33, Y12, Y12
+	VPADDQ         Y10, Y12, Y10
+	VSUBPD         Y11, Y10, Y10
+	VPAND          Y14, Y9, Y12
+	VPSRLQ         $0x33, Y13, Y13
+	VPADDQ         Y12, Y13, Y12
+	VSUBPD         Y11, Y12, Y12
+	VPAND          Y15, Y9, Y13
+	VPSRLQ         $0x33, Y14, Y14
+	VPADDQ         Y13, Y14, Y13
+	VSUBPD         Y11, Y13, Y13
+	VPADDQ         Y4, Y0, Y0
+	VPADDQ         Y6, Y2, Y2
+	VPADDQ         Y7, Y3, Y3
+	VPADDQ         Y8, Y5, Y4
+	VMOVDQU        32(R11), Y5
+	VPADDQ         352(R11), Y5, Y5
+	VPADDQ         constantbb4bffffffffff55<>+0(SB), Y0, Y0
+	VPADDQ         constant3b6bffffffffffc1<>+0(SB), Y2, Y2
+	VPADDQ         constant8233ffffffffffcf<>+0(SB), Y3, Y3
+	VPADDQ         constant253ffffffffffdc<>+0(SB), Y4, Y4
+	VPADDQ         constant491bffffffffffea<>+0(SB), Y5, Y5
+	VPAND          Y0, Y9, Y6
+	VPSRLQ         $0x33, Y5, Y7
+	VPMULUDQ       constant13<>+0(SB), Y7, Y7
+	VPADDQ         Y6, Y7, Y6
+	VSUBPD         constant4004000000009800<>+0(SB), Y6, Y6
+	VPAND          Y2, Y9, Y7
+	VPSRLQ         $0x33, Y0, Y0
+	VPADDQ         Y7, Y0, Y0
+	VSUBPD         Y11, Y0, Y0
+	VPAND          Y3, Y9, Y7
+	VPSRLQ         $0x33, Y2, Y2
+	VPADDQ         Y7, Y2, Y2
+	VSUBPD         Y11, Y2, Y2
+	VPAND          Y4, Y9, Y7
+	VPSRLQ         $0x33, Y3, Y3
+	VPADDQ         Y7, Y3, Y3
+	VSUBPD         Y11, Y3, Y3
+	VPAND          Y5, Y9, Y5
+	VPSRLQ         $0x33, Y4, Y4
+	VPADDQ         Y5, Y4, Y4
+	VSUBPD         Y11, Y4, Y4
+	VMOVDQU        constant4008000000000000<>+0(SB), Y5
+	VMOVAPD        Y5, Y7
+	VMOVDQU        320(R11), Y8
+	VMOVDQU        288(R11), Y14
+	VFMADD231PD    Y8, Y14, Y7
+	VMOVDQU        constant4008000000000003<>+0(SB), Y15
+	VMOVDQU        Y13, 32(R11)
+	VSUBPD         Y15, Y7, Y13
+	VFMSUB231PD    Y8, Y14, Y13
+	VMOVDQU        Y12, 352(R11)
+	VMOVAPD        Y5, Y12
+	VMOVDQU        Y10, 416(R11)
+	VMOVDQU        256(R11), Y10
+	VFMADD231PD    Y10, Y8, Y12
+	VMOVDQU        Y1, 448(R11)
+	VSUBPD         Y15, Y12, Y1
+	VFMSUB231PD    Y8, Y10, Y1
+	VMOVDQU        Y4, 480(R11)
+	VMOVAPD        Y12, Y4
+	VMOVDQU        Y3, 512(R11)
+	VMOVDQU        224(R11), Y3
+	VFMADD231PD    Y3, Y14, Y4
+	VSUBPD         Y12, Y4, Y12
+	VFMSUB231PD    Y3, Y14, Y12
+	VADDPD         Y1, Y12, Y12
+	VPADDQ         Y7, Y12, Y1
+	VMOVAPD        Y5, Y7
+	VMOVDQU        192(R11), Y12
+	VFMADD231PD    Y12, Y8, Y7
+	VMOVDQU        Y2, 544(R11)
+	VSUBPD         Y15, Y7, Y2
+	VFMSUB231PD    Y8, Y12, Y2
+	VMOVDQU        Y0, 576(R11)
+	VMOVAPD        Y7, Y0
+	VFMADD231PD    Y3, Y10, Y0
+	VSUBPD         Y7, Y0, Y7
+	VFMSUB231PD    Y3, Y10, Y7
+	VADDPD         Y2, Y7, Y7
+	VPADDQ         Y4, Y7, Y2
+	VMOVAPD        Y5, Y4
+	VMOVDQU        160(R11), Y7
+	VFMADD231PD    Y7, Y14, Y4
+	VMOVDQU        Y6, 608(R11)
+	VSUBPD         Y15, Y4, Y6
+	VFMSUB231PD    Y7, Y14, Y6
+	VPADDQ         Y0, Y4, Y0
+	VPADDQ         Y2, Y6, Y2
+	VMOVAPD        Y5, Y4
+	VMOVDQU        128(R11), Y6
+	VFMADD231PD    Y6, Y8, Y4
+	VSUBPD         Y15, Y4, Y11
+	VFMSUB231PD    Y8, Y6, Y11
+	VMOVAPD        Y4, Y9
+	VFMADD231PD    Y3, Y12, Y9
+	VSUBPD         Y4, Y9, Y4
+	VFMSUB231PD    Y3, Y12, Y4
+	VADDPD         Y11, Y4, Y4
+	VPADDQ         Y0, Y4, Y0
+	VMOVAPD        Y5, Y4
+	VFMADD231PD    Y7, Y10, Y4
+	VSUBPD         Y15, Y4, Y11
+	VFMSUB231PD    Y7, Y10, Y11
+	VMOVDQU        Y2, 640(R11)
+	VMOVAPD        Y4, Y2
+	VMOVDQU        Y1, 672(R11)
+	VMOVDQU        96(R11), Y1
+	VFMADD231PD    Y1, Y14, Y2
+	VSUBPD         Y4, Y2, Y4
+	VFMSUB231PD    Y1, Y14, Y4
+	VADDPD         Y11, Y4, Y4
+	VPADDQ         Y9, Y2, Y2
+	VPADDQ         Y0, Y4, Y0
+	VMOVAPD        Y5, Y4
+	VMOVDQU        64(R11), Y9
+	VFMADD231PD    Y9, Y8, Y4
+	VSUBPD         Y15, Y4, Y11
+	VFMSUB231PD    Y8, Y9, Y11
+	VMOVAPD        Y4, Y8
+	VFMADD231PD    Y3, Y6, Y8
+	VSUBPD         Y4, Y8, Y4
+	VFMSUB231PD    Y3, Y6, Y4
+	VADDPD         Y11, Y4, Y4
+	VPADDQ         Y2, Y4, Y2
+	VMOVAPD        Y5, Y4
+	VFMADD231PD    Y7, Y12, Y4
+	VSUBPD         Y15, Y4, Y11
+	VFMSUB231PD    Y7, Y12, Y11
+	VMOVDQU        Y0, 704(R11)
+	VMOVAPD        Y4, Y0
+	VFMADD231PD    Y1, Y10, Y0
+	VSUBPD         Y4, Y0, Y4
+	VFMSUB231PD    Y1, Y10, Y4
+	VADDPD         Y11, Y4, Y4
+	VPADDQ         Y8, Y0, Y0
+	VPADDQ         Y2, Y4, Y2
+	VMOVAPD        Y5, Y4
+	VMOVDQU        (R11), Y8
+	VFMADD231PD    Y8, Y14, Y4
+	VSUBPD         Y15, Y4, Y11
+	VFMSUB231PD    Y8, Y14, Y11
+	VPADDQ         Y0, Y4, Y0
+	VPADDQ         Y2, Y11, Y2
+	VMOVAPD        Y5, Y4
+	VFMADD231PD    Y3, Y9, Y4
+	VSUBPD         Y15, Y4, Y11
+	VFMSUB231PD    Y3, Y9, Y11
+	VMOVAPD        Y4, Y3
+	VFMADD231PD    Y7, Y6, Y3
+	VSUBPD         Y4, Y3, Y4
+	VFMSUB231PD    Y7, Y6, Y4
+	VADDPD         Y11, Y4, Y4
+	VPADDQ         Y0, Y4, Y0
+	VMOVAPD        Y5, Y4
+	VFMADD231PD    Y1, Y12, Y4
+	VSUBPD         Y15, Y4, Y11
+	VFMSUB231PD    Y1, Y12, Y11
+	VMOVAPD        Y4, Y14
+	VFMADD231PD    Y8, Y10, Y14
+	VSUBPD         Y4, Y14, Y4
+	VFMSUB231PD    Y8, Y10, Y4
+	VADDPD         Y11, Y4, Y4
+	VPADDQ         Y3, Y14, Y3
+	VPADDQ         Y0, Y4, Y0
+	VPADDQ         Y13, Y0, Y4
+	VPADDQ         Y0, Y0, Y11
+	VPADDQ         Y4, Y11, Y4
+	VPSLLQ         $0x04, Y0, Y0
+	VPADDQ         Y4, Y0, Y0
+	VMOVAPD        Y5, Y4
+	VFMADD231PD    Y7, Y9, Y4
+	VSUBPD         Y15, Y4, Y11
+	VFMSUB231PD    Y7, Y9, Y11
+	VMOVAPD        Y4, Y13
+	VFMADD231PD    Y1, Y6, Y13
+	VSUBPD         Y4, Y13, Y4
+	VFMSUB231PD    Y1, Y6, Y4
+	VADDPD         Y11, Y4, Y4
+	VPADDQ         Y3, Y4, Y3
+	VMOVAPD        Y5, Y4
+	VFMADD231PD    Y8, Y12, Y4
+	VSUBPD         Y15, Y4, Y11
+	VFMSUB231PD    Y8, Y12, Y11
+	VPADDQ         Y13, Y4, Y4
+	VPADDQ         Y3, Y11, Y3
+	VPADDQ         672(R11), Y3, Y11
+	VPADDQ         Y3, Y3, Y13
+	VPADDQ         Y11, Y13, Y11
+	VPSLLQ         $0x04, Y3, Y3
+	VPADDQ         Y11, Y3, Y3
+	VMOVAPD        Y5, Y11
+	VFMADD231PD    Y1, Y9, Y11
+	VSUBPD         Y15, Y11, Y13
+	VFMSUB231PD    Y1, Y9, Y13
+	VMOVAPD        Y11, Y14
+	VFMADD231PD    Y8, Y6, Y14
+	VSUBPD         Y11, Y14, Y11
+	VFMSUB231PD    Y8, Y6, Y11
+	VADDPD         Y13, Y11, Y11
+	VPADDQ         Y4, Y11, Y4
+	VPADDQ         640(R11), Y4, Y11
+	VPADDQ         Y4, Y4, Y13
+	VPADDQ         Y11, Y13, Y11
+	VPSLLQ         $0x04, Y4, Y4
+	VPADDQ         Y11, Y4, Y4
+	VMOVAPD        Y5, Y11
+	VFMADD231PD    Y8, Y9, Y11
+	VSUBPD         Y15, Y11, Y13
+	VFMSUB231PD    Y8, Y9, Y13
+	VPADDQ         Y14, Y13, Y13
+	VPADDQ         704(R11), Y13, Y14
+	VPADDQ         Y13, Y13, Y8
+	VPADDQ         Y14, Y8, Y8
+	VPSLLQ         $0x04, Y13, Y13
+	VPADDQ         Y8, Y13, Y8
+	VPADDQ         Y2, Y11, Y2
+	VPADDQ         Y11, Y11, Y13
+	VPADDQ         Y2, Y13, Y2
+	VPSLLQ         $0x04, Y11, Y11
+	VPADDQ         Y2, Y11, Y2
+	VPADDQ         constantbb4bffffffffff55<>+0(SB), Y0, Y0
+	VPADDQ         constant3b6bffffffffffc1<>+0(SB), Y3, Y3
+	VPADDQ         constant8233ffffffffffcf<>+0(SB), Y4, Y4
+	VPADDQ         constant253ffffffffffdc<>+0(SB), Y8, Y8
+	VPADDQ         constant491bffffffffffea<>+0(SB), Y2, Y2
+	VMOVDQU        constant4007ffffffffffff<>+0(SB), Y11
+	VPAND          Y11, Y0, Y13
+	VPSRLQ         $0x33, Y2, Y14
+	VPMULUDQ       constant13<>+0(SB), Y14, Y14
+	VPADDQ         Y13, Y14, Y13
+	VSUBPD         constant4004000000009800<>+0(SB), Y13, Y13
+	VPAND          Y3, Y11, Y14
+	VPSRLQ         $0x33, Y0, Y0
+	VPADDQ         Y14, Y0, Y0
+	VMOVDQU        constant4004000000000800<>+0(SB), Y14
+	VSUBPD         Y14, Y0, Y0
+	VPAND          Y4, Y11, Y1
+	VPSRLQ         $0x33, Y3, Y3
+	VPADDQ         Y1, Y3, Y1
+	VSUBPD         Y14, Y1, Y1
+	VPAND          Y8, Y11, Y3
+	VPSRLQ         $0x33, Y4, Y4
+	VPADDQ         Y3, Y4, Y3
+	VSUBPD         Y14, Y3, Y3
+	VPAND          Y2, Y11, Y2
+	VPSRLQ         $0x33, Y8, Y4
+	VPADDQ         Y2, Y4, Y2
+	VSUBPD         Y14, Y2, Y2
+	VMOVDQU        Y13, 2240(AX)
+	VMOVDQU        Y0, 2304(AX)
+	VMOVDQU        Y1, 2368(AX)
+	VMOVDQU        Y3, 2432(AX)
+	VMOVDQU        Y2, 2496(AX)
+	VMOVAPD        Y5, Y0
+	VMOVDQU        608(R11), Y1
+	VMOVDQU        288(R11), Y2
+	VFMADD231PD    Y1, Y2, Y0
+	VSUBPD         Y15, Y0, Y3
+	VFMSUB231PD    Y1, Y2, Y3
+	VMOVAPD        Y5, Y4
+	VFMADD231PD    Y1, Y10, Y4
+	VSUBPD         Y15, Y4, Y8
+	VFMSUB231PD    Y1, Y10, Y8
+	VMOVAPD        Y4, Y13
+	VMOVDQU        576(R11), Y14
+	VFMADD231PD    Y14, Y2, Y13
+	VSUBPD         Y4, Y13, Y4
+	VFMSUB231PD    Y14, Y2, Y4
+	VADDPD         Y8, Y4, Y4
+	VPADDQ         Y0, Y4, Y0
+	VMOVAPD        Y5, Y4
+	VFMADD231PD    Y1, Y12, Y4
+	VSUBPD         Y15, Y4, Y8
+	VFMSUB231PD    Y1, Y12, Y8
+	VMOVAPD        Y4, Y11
+	VFMADD231PD    Y14, Y10, Y11
+	VSUBPD         Y4, Y11, Y4
+	VFMSUB231PD    Y14, Y10, Y4
+	VADDPD         Y8, Y4, Y4
+	VPADDQ         Y13, Y4, Y4
+	VMOVAPD        Y5, Y8
+	VMOVDQU        544(R11), Y13
+	VFMADD231PD    Y13, Y2, Y8
+	VSUBPD         Y15, Y8, Y7
+	VFMSUB231PD    Y13, Y2, Y7
+	VPADDQ         Y11, Y8, Y8
+	VPADDQ         Y4, Y7, Y4
+	VMOVAPD        Y5, Y7
+	VFMADD231PD    Y1, Y6, Y7
+	VSUBPD         Y15, Y7, Y11
+	VFMSUB231PD    Y1, Y6, Y11
+	VMOVDQU        Y4, 640(R11)
+	VMOVAPD        Y7, Y4
+	VFMADD231PD    Y14, Y12, Y4
+	VSUBPD         Y7, Y4, Y7
+	VFMSUB231PD    Y14, Y12, Y7
+	VADDPD         Y11, Y7, Y7
+	VPADDQ         Y8, Y7, Y7
+	VMOVAPD        Y5, Y8
+	VFMADD231PD    Y13, Y10, Y8
+	VSUBPD         Y15, Y8, Y11
+	VFMSUB231PD    Y13, Y10, Y11
+	VMOVDQU        Y0, 672(R11)
+	VMOVAPD        Y8, Y0
+	VMOVDQU        Y3, 704(R11)
+	VMOVDQU        512(R11), Y3
+	VFMADD231PD    Y3, Y2, Y0
+	VSUBPD         Y8, Y0, Y8
+	VFMSUB231PD    Y3, Y2, Y8
+	VADDPD         Y11, Y8, Y8
+	VPADDQ         Y4, Y0, Y0
+	VPADDQ         Y7, Y8, Y4
+	VMOVAPD        Y5, Y7
+	VFMADD231PD    Y1, Y9, Y7
+	VSUBPD         Y15, Y7, Y8
+	VFMSUB231PD    Y1, Y9, Y8
+	VMOVAPD        Y7, Y11
+	VFMADD231PD    Y14, Y6, Y11
+	VSUBPD         Y7, Y11, Y7
+	VFMSUB231PD    Y14, Y6, Y7
+	VADDPD         Y8, Y7, Y7
+	VPADDQ         Y0, Y7, Y0
+	VMOVAPD        Y5, Y7
+	VFMADD231PD    Y13, Y12, Y7
+	VSUBPD         Y15, Y7, Y8
+	VFMSUB231PD    Y13, Y12, Y8
+	VMOVAPD        Y7, Y1
+	VFMADD231PD    Y3, Y10, Y1
+	VSUBPD         Y7, Y1, Y7
+	VFMSUB231PD    Y3, Y10, Y7
+	VADDPD         Y8, Y7, Y7
+	VPADDQ         Y11, Y1, Y1
+	VPADDQ         Y0, Y7, Y0
+	VMOVAPD        Y5, Y7
+	VMOVDQU        480(R11), Y8
+	VFMADD231PD    Y8, Y2, Y7
+	VSUBPD         Y15, Y7, Y11
+	VFMSUB231PD    Y8, Y2, Y11
+	VPADDQ         Y1, Y7, Y1
+	VPADDQ         Y0, Y11, Y0
+	VMOVAPD        Y5, Y2
+	VFMADD231PD    Y14, Y9, Y2
+	VSUBPD         Y15, Y2, Y7
+	VFMSUB231PD    Y14, Y9, Y7
+	VMOVAPD        Y2, Y11
+	VFMADD231PD    Y13, Y6, Y11
+	VSUBPD         Y2, Y11, Y2
+	VFMSUB231PD    Y13, Y6, Y2
+	VADDPD         Y7, Y2, Y2
 	VPADDQ         Y1, Y2, Y1
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y5, Y12, Y2
-	VSUBPD         Y15, Y2, Y8
-	VFMSUB231PD    Y5, Y12, Y8
-	VMOVAPD        Y2, Y9
-	VFMADD231PD    Y10, Y11, Y9
-	VSUBPD         Y2, Y9, Y2
-	VFMSUB231PD    Y10, Y11, Y2
-	VADDPD         Y8, Y2, Y2
-	VPADDQ         Y13, Y9, Y8
+	VMOVAPD        Y5, Y2
+	VFMADD231PD    Y3, Y12, Y2
+	VSUBPD         Y15, Y2, Y7
+	VFMSUB231PD    Y3, Y12, Y7
+	VMOVAPD        Y2, Y14
+	VFMADD231PD    Y8, Y10, Y14
+	VSUBPD         Y2, Y14, Y2
+	VFMSUB231PD    Y8, Y10, Y2
+	VADDPD         Y7, Y2, Y2
+	VPADDQ         Y11, Y14, Y7
 	VPADDQ         Y1, Y2, Y1
 	VPADDQ         704(R11), Y1, Y2
-	VPADDQ         Y1, Y1, Y9
-	VPADDQ         Y2, Y9, Y2
+	VPADDQ         Y1, Y1, Y10
+	VPADDQ         Y2, Y10, Y2
 	VPSLLQ         $0x04, Y1, Y1
 	VPADDQ         Y2, Y1, Y1
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y14, Y3, Y2
-	VSUBPD         Y15, Y2, Y9
-	VFMSUB231PD    Y14, Y3, Y9
+	VMOVAPD        Y5, Y2
+	VFMADD231PD    Y13, Y9, Y2
+	VSUBPD         Y15, Y2, Y10
+	VFMSUB231PD    Y13, Y9, Y10
 	VMOVAPD        Y2, Y11
-	VFMADD231PD    Y5, Y4, Y11
+	VFMADD231PD    Y3, Y6, Y11
 	VSUBPD         Y2, Y11, Y2
-	VFMSUB231PD    Y5, Y4, Y2
-	VADDPD         Y9, Y2, Y2
-	VPADDQ         Y8, Y2, Y2
-	VMOVAPD        Y7, Y8
-	VFMADD231PD    Y10, Y12, Y8
-	VSUBPD         Y15, Y8, Y9
-	VFMSUB231PD    Y10, Y12, Y9
-	VPADDQ         Y11, Y8, Y8
-	VPADDQ         Y2, Y9, Y2
-	VPADDQ         672(R11), Y2, Y9
+	VFMSUB231PD    Y3, Y6, Y2
+	VADDPD         Y10, Y2, Y2
+	VPADDQ         Y7, Y2, Y2
+	VMOVAPD        Y5, Y7
+	VFMADD231PD    Y8, Y12, Y7
+	VSUBPD         Y15, Y7, Y10
+	VFMSUB231PD    Y8, Y12, Y10
+	VPADDQ         Y11, Y7, Y7
+	VPADDQ         Y2, Y10, Y2
+	VPADDQ         672(R11), Y2, Y10
 	VPADDQ         Y2, Y2, Y11
-	VPADDQ         Y9, Y11, Y9
+	VPADDQ         Y10, Y11, Y10
 	VPSLLQ         $0x04, Y2, Y2
-	VPADDQ         Y9, Y2, Y2
-	VMOVAPD        Y7, Y9
-	VFMADD231PD    Y5, Y3, Y9
-	VSUBPD         Y15, Y9, Y11
-	VFMSUB231PD    Y5, Y3, Y11
-	VMOVAPD        Y9, Y12
-	VFMADD231PD    Y10, Y4, Y12
-	VSUBPD         Y9, Y12, Y9
-	VFMSUB231PD    Y10, Y4, Y9
-	VADDPD         Y11, Y9, Y9
-	VPADDQ         Y8, Y9, Y4
-	VPADDQ         640(R11), Y4, Y8
-	VPADDQ         Y4, Y4, Y9
-	VPADDQ         Y8, Y9, Y8
-	VPSLLQ         $0x04, Y4, Y4
-	VPADDQ         Y8, Y4, Y4
-	VMOVAPD        Y7, Y8
-	VFMADD231PD    Y10, Y3, Y8
-	VSUBPD         Y15, Y8, Y9
-	VFMSUB231PD    Y10, Y3, Y9
-	VPADDQ         Y12, Y9, Y3
-	VPADDQ         Y6, Y3, Y6
-	VPADDQ         Y3, Y3, Y9
-	VPADDQ         Y6, Y9, Y6
-	VPSLLQ         $0x04, Y3, Y3
-	VPADDQ         Y6, Y3, Y3
-	VPADDQ         Y0, Y8, Y0
-	VPADDQ         Y8, Y8, Y6
+	VPADDQ         Y10, Y2, Y2
+	VMOVAPD        Y5, Y10
+	VFMADD231PD    Y3, Y9, Y10
+	VSUBPD         Y15, Y10, Y11
+	VFMSUB231PD    Y3, Y9, Y11
+	VMOVAPD        Y10, Y12
+	VFMADD231PD    Y8, Y6, Y12
+	VSUBPD         Y10, Y12, Y10
+	VFMSUB231PD    Y8, Y6, Y10
+	VADDPD         Y11, Y10, Y10
+	VPADDQ         Y7, Y10, Y6
+	VPADDQ         640(R11), Y6, Y7
+	VPADDQ         Y6, Y6, Y10
+	VPADDQ         Y7, Y10, Y7
+	VPSLLQ         $0x04, Y6, Y6
+	VPADDQ         Y7, Y6, Y6
+	VMOVAPD        Y5, Y7
+	VFMADD231PD    Y8, Y9, Y7
+	VSUBPD         Y15, Y7, Y10
+	VFMSUB231PD    Y8, Y9, Y10
+	VPADDQ         Y12, Y10, Y9
+	VPADDQ         Y4, Y9, Y4
+	VPADDQ         Y9, Y9, Y10
+	VPADDQ         Y4, Y10, Y4
+	VPSLLQ         $0x04, Y9, Y9
+	VPADDQ         Y4, Y9, Y4
+	VPADDQ         Y0, Y7, Y0
+	VPADDQ         Y7, Y7, Y9
+	VPADDQ         Y0, Y9, Y0
+	VPSLLQ         $0x04, Y7, Y7
+	VPADDQ         Y0, Y7, Y0
+	VMOVAPD        Y5, Y7
+	VMOVDQU        320(R11), Y9
+	VMOVDQU        448(R11), Y10
+	VFMADD231PD    Y9, Y10, Y7
+	VSUBPD         Y15, Y7, Y11
+	VFMSUB231PD    Y9, Y10, Y11
+	VMOVAPD        Y5, Y12
+	VMOVDQU        384(R11), Y14
+	VFMADD231PD    Y14, Y9, Y12
+	VSUBPD         Y15, Y12, Y8
+	VFMSUB231PD    Y9, Y14, Y8
+	VMOVAPD        Y12, Y3
+	VMOVDQU        224(R11), Y13
+	VFMADD231PD    Y13, Y10, Y3
+	VSUBPD         Y12, Y3, Y12
+	VFMSUB231PD    Y13, Y10, Y12
+	VADDPD         Y8, Y12, Y12
+	VPADDQ         Y7, Y12, Y7
+	VMOVAPD        Y5, Y8
+	VMOVDQU        416(R11), Y12
+	VFMADD231PD    Y12, Y9, Y8
+	VMOVDQU        Y0, 64(R11)
+	VSUBPD         Y15, Y8, Y0
+	VFMSUB231PD    Y9, Y12, Y0
+	VMOVDQU        Y4, 128(R11)
+	VMOVAPD        Y8, Y4
+	VFMADD231PD    Y13, Y14, Y4
+	VSUBPD         Y8, Y4, Y8
+	VFMSUB231PD    Y13, Y14, Y8
+	VADDPD         Y0, Y8, Y8
+	VPADDQ         Y3, Y8, Y0
+	VMOVAPD        Y5, Y3
+	VMOVDQU        160(R11), Y8
+	VFMADD231PD    Y8, Y10, Y3
+	VMOVDQU        Y6, 192(R11)
+	VSUBPD         Y15, Y3, Y6
+	VFMSUB231PD    Y8, Y10, Y6
+	VPADDQ         Y4, Y3, Y3
 	VPADDQ         Y0, Y6, Y0
-	VPSLLQ         $0x04, Y8, Y6
-	VPADDQ         Y0, Y6, Y0
-	VMOVAPD        Y7, Y6
-	VMOVDQU        320(R11), Y8
-	VMOVDQU        448(R11), Y9
-	VFMADD231PD    Y8, Y9, Y6
-	VSUBPD         Y15, Y6, Y11
-	VFMSUB231PD    Y8, Y9, Y11
-	VMOVAPD        Y7, Y12
-	VMOVDQU        416(R11), Y13
-	VFMADD231PD    Y13, Y8, Y12
-	VSUBPD         Y15, Y12, Y10
-	VFMSUB231PD    Y8, Y13, Y10
-	VMOVAPD        Y12, Y5
-	VMOVDQU        192(R11), Y14
-	VFMADD231PD    Y14, Y9, Y5
-	VSUBPD         Y12, Y5, Y12
-	VFMSUB231PD    Y14, Y9, Y12
-	VADDPD         Y10, Y12, Y12
-	VPADDQ         Y6, Y12, Y6
-	VMOVAPD        Y7, Y10
-	VMOVDQU        384(R11), Y12
-	VFMADD231PD    Y12, Y8, Y10
-	VMOVDQU        Y0, 32(R11)
-	VSUBPD         Y15, Y10, Y0
-	VFMSUB231PD    Y8, Y12, Y0
-	VMOVDQU        Y3, 96(R11)
-	VMOVAPD        Y10, Y3
-	VFMADD231PD    Y14, Y13, Y3
-	VSUBPD         Y10, Y3, Y10
-	VFMSUB231PD    Y14, Y13, Y10
-	VADDPD         Y0, Y10, Y10
-	VPADDQ         Y5, Y10, Y0
-	VMOVAPD        Y7, Y5
-	VMOVDQU        128(R11), Y10
-	VFMADD231PD    Y10, Y9, Y5
-	VMOVDQU        Y4, 160(R11)
-	VSUBPD         Y15, Y5, Y4
-	VFMSUB231PD    Y10, Y9, Y4
-	VPADDQ         Y3, Y5, Y3
-	VPADDQ         Y0, Y4, Y0
-	VMOVAPD        Y7, Y4
-	VMOVDQU        352(R11), Y5
-	VFMADD231PD    Y5, Y8, Y4
-	VMOVDQU        Y2, 224(R11)
+	VMOVAPD        Y5, Y4
+	VMOVDQU        352(R11), Y6
+	VFMADD231PD    Y6, Y9, Y4
+	VMOVDQU        Y2, 256(R11)
 	VSUBPD         Y15, Y4, Y2
-	VFMSUB231PD    Y8, Y5, Y2
-	VMOVDQU        Y1, 256(R11)
+	VFMSUB231PD    Y9, Y6, Y2
+	VMOVDQU        Y1, 288(R11)
 	VMOVAPD        Y4, Y1
-	VFMADD231PD    Y14, Y12, Y1
+	VFMADD231PD    Y13, Y12, Y1
 	VSUBPD         Y4, Y1, Y4
-	VFMSUB231PD    Y14, Y12, Y4
+	VFMSUB231PD    Y13, Y12, Y4
 	VADDPD         Y2, Y4, Y4
 	VPADDQ         Y3, Y4, Y2
-	VMOVAPD        Y7, Y3
-	VFMADD231PD    Y10, Y13, Y3
+	VMOVAPD        Y5, Y3
+	VFMADD231PD    Y8, Y14, Y3
 	VSUBPD         Y15, Y3, Y4
-	VFMSUB231PD    Y10, Y13, Y4
+	VFMSUB231PD    Y8, Y14, Y4
 	VMOVDQU        Y0, 640(R11)
 	VMOVAPD        Y3, Y0
-	VMOVDQU        Y6, 672(R11)
-	VMOVDQU        64(R11), Y6
-	VFMADD231PD    Y6, Y9, Y0
+	VMOVDQU        Y7, 672(R11)
+	VMOVDQU        96(R11), Y7
+	VFMADD231PD    Y7, Y10, Y0
 	VSUBPD         Y3, Y0, Y3
-	VFMSUB231PD    Y6, Y9, Y3
+	VFMSUB231PD    Y7, Y10, Y3
 	VADDPD         Y4, Y3, Y3
 	VPADDQ         Y1, Y0, Y0
 	VPADDQ         Y2, Y3, Y1
-	VMOVAPD        Y7, Y2
-	VMOVDQU        288(R11), Y3
-	VFMADD231PD    Y3, Y8, Y2
+	VMOVAPD        Y5, Y2
+	VMOVDQU        32(R11), Y3
+	VFMADD231PD    Y3, Y9, Y2
 	VSUBPD         Y15, Y2, Y4
-	VFMSUB231PD    Y8, Y3, Y4
-	VMOVAPD        Y2, Y8
-	VFMADD231PD    Y14, Y5, Y8
-	VSUBPD         Y2, Y8, Y2
-	VFMSUB231PD    Y14, Y5, Y2
+	VFMSUB231PD    Y9, Y3, Y4
+	VMOVAPD        Y2, Y9
+	VFMADD231PD    Y13, Y6, Y9
+	VSUBPD         Y2, Y9, Y2
+	VFMSUB231PD    Y13, Y6, Y2
 	VADDPD         Y4, Y2, Y2
 	VPADDQ         Y0, Y2, Y0
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y10, Y12, Y2
+	VMOVAPD        Y5, Y2
+	VFMADD231PD    Y8, Y12, Y2
 	VSUBPD         Y15, Y2, Y4
-	VFMSUB231PD    Y10, Y12, Y4
+	VFMSUB231PD    Y8, Y12, Y4
 	VMOVDQU        Y1, 320(R11)
 	VMOVAPD        Y2, Y1
-	VFMADD231PD    Y6, Y13, Y1
+	VFMADD231PD    Y7, Y14, Y1
 	VSUBPD         Y2, Y1, Y2
-	VFMSUB231PD    Y6, Y13, Y2
+	VFMSUB231PD    Y7, Y14, Y2
 	VADDPD         Y4, Y2, Y2
-	VPADDQ         Y8, Y1, Y1
+	VPADDQ         Y9, Y1, Y1
 	VPADDQ         Y0, Y2, Y0
-	VMOVAPD        Y7, Y2
+	VMOVAPD        Y5, Y2
 	VMOVDQU        (R11), Y4
-	VFMADD231PD    Y4, Y9, Y2
-	VSUBPD         Y15, Y2, Y8
-	VFMSUB231PD    Y4, Y9, Y8
+	VFMADD231PD    Y4, Y10, Y2
+	VSUBPD         Y15, Y2, Y9
+	VFMSUB231PD    Y4, Y10, Y9
 	VPADDQ         Y1, Y2, Y1
-	VPADDQ         Y0, Y8, Y0
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y14, Y3, Y2
-	VSUBPD         Y15, Y2, Y8
-	VFMSUB231PD    Y14, Y3, Y8
-	VMOVAPD        Y2, Y14
-	VFMADD231PD    Y10, Y5, Y14
-	VSUBPD         Y2, Y14, Y2
-	VFMSUB231PD    Y10, Y5, Y2
-	VADDPD         Y8, Y2, Y2
+	VPADDQ         Y0, Y9, Y0
+	VMOVAPD        Y5, Y2
+	VFMADD231PD    Y13, Y3, Y2
+	VSUBPD         Y15, Y2, Y9
+	VFMSUB231PD    Y13, Y3, Y9
+	VMOVAPD        Y2, Y13
+	VFMADD231PD    Y8, Y6, Y13
+	VSUBPD         Y2, Y13, Y2
+	VFMSUB231PD    Y8, Y6, Y2
+	VADDPD         Y9, Y2, Y2
 	VPADDQ         Y1, Y2, Y1
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y6, Y12, Y2
-	VSUBPD         Y15, Y2, Y8
-	VFMSUB231PD    Y6, Y12, Y8
-	VMOVAPD        Y2, Y9
-	VFMADD231PD    Y4, Y13, Y9
-	VSUBPD         Y2, Y9, Y2
-	VFMSUB231PD    Y4, Y13, Y2
-	VADDPD         Y8, Y2, Y2
-	VPADDQ         Y14, Y9, Y8
+	VMOVAPD        Y5, Y2
+	VFMADD231PD    Y7, Y12, Y2
+	VSUBPD         Y15, Y2, Y9
+	VFMSUB231PD    Y7, Y12, Y9
+	VMOVAPD        Y2, Y10
+	VFMADD231PD    Y4, Y14, Y10
+	VSUBPD         Y2, Y10, Y2
+	VFMSUB231PD    Y4, Y14, Y2
+	VADDPD         Y9, Y2, Y2
+	VPADDQ         Y13, Y10, Y9
 	VPADDQ         Y1, Y2, Y1
 	VPADDQ         Y11, Y1, Y2
-	VPADDQ         Y1, Y1, Y9
-	VPADDQ         Y2, Y9, Y2
+	VPADDQ         Y1, Y1, Y10
+	VPADDQ         Y2, Y10, Y2
 	VPSLLQ         $0x04, Y1, Y1
 	VPADDQ         Y2, Y1, Y1
-	VMOVAPD        Y7, Y2
-	VFMADD231PD    Y10, Y3, Y2
-	VSUBPD         Y15, Y2, Y9
-	VFMSUB231PD    Y10, Y3, Y9
-	VMOVAPD        Y2, Y10
-	VFMADD231PD    Y6, Y5, Y10
-	VSUBPD         Y2, Y10, Y2
-	VFMSUB231PD    Y6, Y5, Y2
-	VADDPD         Y9, Y2, Y2
-	VPADDQ         Y8, Y2, Y2
-	VMOVAPD        Y7, Y8
-	VFMADD231PD    Y4, Y12, Y8
-	VSUBPD         Y15, Y8, Y9
-	VFMSUB231PD    Y4, Y12, Y9
-	VPADDQ         Y10, Y8, Y8
-	VPADDQ         Y2, Y9, Y2
+	VMOVAPD        Y5, Y2
+	VFMADD231PD    Y8, Y3, Y2
+	VSUBPD         Y15, Y2, Y10
+	VFMSUB231PD    Y8, Y3, Y10
+	VMOVAPD        Y2, Y8
+	VFMADD231PD    Y7, Y6, Y8
+	VSUBPD         Y2, Y8, Y2
+	VFMSUB231PD    Y7, Y6, Y2
+	VADDPD         Y10, Y2, Y2
+	VPADDQ         Y9, Y2, Y2
+	VMOVAPD        Y5, Y9
+	VFMADD231PD    Y4, Y12, Y9
+	VSUBPD         Y15, Y9, Y10
+	VFMSUB231PD    Y4, Y12, Y10
+	VPADDQ         Y8, Y9, Y8
+	VPADDQ         Y2, Y10, Y2
 	VPADDQ         672(R11), Y2, Y9
 	VPADDQ         Y2, Y2, Y10
 	VPADDQ         Y9, Y10, Y9
 	VPSLLQ         $0x04, Y2, Y2
 	VPADDQ         Y9, Y2, Y2
-	VMOVAPD        Y7, Y9
-	VFMADD231PD    Y6, Y3, Y9
+	VMOVAPD        Y5, Y9
+	VFMADD231PD    Y7, Y3, Y9
 	VSUBPD         Y15, Y9, Y10
-	VFMSUB231PD    Y6, Y3, Y10
-	VMOVAPD        Y9, Y6
-	VFMADD231PD    Y4, Y5, Y6
-	VSUBPD         Y9, Y6, Y9
-	VFMSUB231PD    Y4, Y5, Y9
+	VFMSUB231PD    Y7, Y3, Y10
+	VMOVAPD        Y9, Y7
+	VFMADD231PD    Y4, Y6, Y7
+	VSUBPD         Y9, Y7, Y9
+	VFMSUB231PD    Y4, Y6, Y9
 	VADDPD         Y10, Y9, Y9
 	VPADDQ         Y8, Y9, Y8
 	VPADDQ         640(R11), Y8, Y9
@@ -6292,102 +6454,114 @@ loop:
 	VPADDQ         Y9, Y10, Y9
 	VPSLLQ         $0x04, Y8, Y8
 	VPADDQ         Y9, Y8, Y8
-	VMOVAPD        Y7, Y9
+	VMOVAPD        Y5, Y9
 	VFMADD231PD    Y4, Y3, Y9
 	VSUBPD         Y15, Y9, Y10
 	VFMSUB231PD    Y4, Y3, Y10
-	VPADDQ         Y6, Y10, Y4
-	VPADDQ         320(R11), Y4, Y6
+	VPADDQ         Y7, Y10, Y4
+	VPADDQ         320(R11), Y4, Y7
 	VPADDQ         Y4, Y4, Y10
-	VPADDQ         Y6, Y10, Y6
+	VPADDQ         Y7, Y10, Y7
 	VPSLLQ         $0x04, Y4, Y4
-	VPADDQ         Y6, Y4, Y4
+	VPADDQ         Y7, Y4, Y4
 	VPADDQ         Y0, Y9, Y0
-	VPADDQ         Y9, Y9, Y6
-	VPADDQ         Y0, Y6, Y0
-	VPSLLQ         $0x04, Y9, Y6
-	VPADDQ         Y0, Y6, Y0
-	VMOVDQU        256(R11), Y6
-	VPSUBQ         Y1, Y6, Y9
-	VMOVDQU        224(R11), Y10
+	VPADDQ         Y9, Y9, Y7
+	VPADDQ         Y0, Y7, Y0
+	VPSLLQ         $0x04, Y9, Y7
+	VPADDQ         Y0, Y7, Y0
+	VMOVDQU        288(R11), Y7
+	VPSUBQ         Y1, Y7, Y9
+	VMOVDQU        256(R11), Y10
 	VPSUBQ         Y2, Y10, Y11
-	VMOVDQU        160(R11), Y14
-	VPSUBQ         Y8, Y14, Y3
-	VMOVDQU        96(R11), Y5
-	VPSUBQ         Y4, Y5, Y12
-	VMOVDQU        32(R11), Y13
-	VPSUBQ         Y0, Y13, Y15
-	VPADDQ         constant3fffffffffff680<>+0(SB), Y9, Y9
-	VMOVDQU        constant3ffffffffffff80<>+0(SB), Y7
-	VPADDQ         Y7, Y11, Y11
-	VPADDQ         Y7, Y3, Y3
-	VPADDQ         Y7, Y12, Y12
-	VPADDQ         Y7, Y15, Y7
-	VMOVDQU        constant7ffffffffffff<>+0(SB), Y15
+	VMOVDQU        192(R11), Y13
+	VPSUBQ         Y8, Y13, Y3
+	VMOVDQU        128(R11), Y6
+	VPSUBQ         Y4, Y6, Y12
+	VMOVDQU        64(R11), Y14
+	VPSUBQ         Y0, Y14, Y15
+	VPADDQ         constant4403fffffffff680<>+0(SB), Y9, Y9
+	VMOVDQU        constant4403ffffffffff80<>+0(SB), Y5
+	VPADDQ         Y5, Y11, Y11
+	VPADDQ         Y5, Y3, Y3
+	VPADDQ         Y5, Y12, Y12
+	VPADDQ         Y5, Y15, Y5
+	VMOVDQU        constant4007ffffffffffff<>+0(SB), Y15
 	VMOVDQU        Y0, (R11)
 	VPAND          Y15, Y9, Y0
-	VPSRLQ         $0x33, Y7, Y13
-	VPMULUDQ       constant13<>+0(SB), Y13, Y13
-	VPADDQ         Y0, Y13, Y0
-	VPAND          Y11, Y15, Y13
+	VPSRLQ         $0x33, Y5, Y14
+	VPMULUDQ       constant13<>+0(SB), Y14, Y14
+	VPADDQ         Y0, Y14, Y0
+	VSUBPD         constant4004000000009800<>+0(SB), Y0, Y0
+	VPAND          Y11, Y15, Y14
 	VPSRLQ         $0x33, Y9, Y9
-	VPADDQ         Y13, Y9, Y9
-	VPAND          Y3, Y15, Y13
+	VPADDQ         Y14, Y9, Y9
+	VMOVDQU        constant4004000000000800<>+0(SB), Y14
+	VSUBPD         Y14, Y9, Y9
+	VMOVDQU        Y4, 96(R11)
+	VPAND          Y3, Y15, Y4
 	VPSRLQ         $0x33, Y11, Y11
-	VPADDQ         Y13, Y11, Y11
-	VPAND          Y12, Y15, Y13
+	VPADDQ         Y4, Y11, Y4
+	VSUBPD         Y14, Y4, Y4
+	VPAND          Y12, Y15, Y11
 	VPSRLQ         $0x33, Y3, Y3
-	VPADDQ         Y13, Y3, Y3
-	VPAND          Y7, Y15, Y7
-	VPSRLQ         $0x33, Y12, Y12
-	VPADDQ         Y7, Y12, Y7
+	VPADDQ         Y11, Y3, Y3
+	VSUBPD         Y14, Y3, Y3
+	VPAND          Y5, Y15, Y5
+	VPSRLQ         $0x33, Y12, Y11
+	VPADDQ         Y5, Y11, Y5
+	VSUBPD         Y14, Y5, Y5
 	VMOVDQU        Y0, 1280(AX)
 	VMOVDQU        Y9, 1344(AX)
-	VMOVDQU        Y11, 1408(AX)
+	VMOVDQU        Y4, 1408(AX)
 	VMOVDQU        Y3, 1472(AX)
-	VMOVDQU        Y7, 1536(AX)
-	VPADDQ         Y6, Y1, Y0
+	VMOVDQU        Y5, 1536(AX)
+	VPADDQ         Y7, Y1, Y0
 	VPADDQ         Y10, Y2, Y1
-	VPADDQ         Y14, Y8, Y2
-	VPADDQ         Y5, Y4, Y3
+	VPADDQ         Y13, Y8, Y2
+	VPADDQ         96(R11), Y6, Y3
 	VMOVDQU        (R11), Y4
-	VPADDQ         32(R11), Y4, Y4
-	VPADDQ         constant2e8ffffffffffeaa<>+0(SB), Y0, Y0
-	VPADDQ         constant144fffffffffff82<>+0(SB), Y1, Y1
-	VPADDQ         constant875fffffffffff9e<>+0(SB), Y2, Y2
-	VPADDQ         constant6d1fffffffffffb8<>+0(SB), Y3, Y3
-	VPADDQ         constante02fffffffffffd4<>+0(SB), Y4, Y4
+	VPADDQ         64(R11), Y4, Y4
+	VPADDQ         constant3693fffffffffeaa<>+0(SB), Y0, Y0
+	VPADDQ         constant36d3ffffffffff82<>+0(SB), Y1, Y1
+	VPADDQ         constantc463ffffffffff9e<>+0(SB), Y2, Y2
+	VPADDQ         constantc4a3ffffffffffb8<>+0(SB), Y3, Y3
+	VPADDQ         constant5233ffffffffffd4<>+0(SB), Y4, Y4
 	VPAND          Y0, Y15, Y5
 	VPSRLQ         $0x33, Y4, Y6
 	VPMULUDQ       constant13<>+0(SB), Y6, Y6
 	VPADDQ         Y5, Y6, Y5
+	VSUBPD         constant4004000000009800<>+0(SB), Y5, Y5
 	VPAND          Y1, Y15, Y6
 	VPSRLQ         $0x33, Y0, Y0
 	VPADDQ         Y6, Y0, Y0
+	VSUBPD         Y14, Y0, Y0
 	VPAND          Y2, Y15, Y6
 	VPSRLQ         $0x33, Y1, Y1
 	VPADDQ         Y6, Y1, Y1
+	VSUBPD         Y14, Y1, Y1
 	VPAND          Y3, Y15, Y6
 	VPSRLQ         $0x33, Y2, Y2
 	VPADDQ         Y6, Y2, Y2
+	VSUBPD         Y14, Y2, Y2
 	VPAND          Y4, Y15, Y4
 	VPSRLQ         $0x33, Y3, Y3
 	VPADDQ         Y4, Y3, Y3
+	VSUBPD         Y14, Y3, Y3
 	VMOVDQU        Y5, 1600(AX)
 	VMOVDQU        Y0, 1664(AX)
 	VMOVDQU        Y1, 1728(AX)
 	VMOVDQU        Y2, 1792(AX)
 	VMOVDQU        Y3, 1856(AX)
-	VMOVDQU        constant4668000000000000<>+0(SB), Y0
+	VMOVDQU        constant4008000000000000<>+0(SB), Y0
 	VMOVAPD        Y0, Y1
 	VMOVDQU        608(R11), Y2
 	VMOVDQU        448(R11), Y3
 	VFMADD231PD    Y2, Y3, Y1
-	VMOVDQU        constant4668000000000003<>+0(SB), Y4
+	VMOVDQU        constant4008000000000003<>+0(SB), Y4
 	VSUBPD         Y4, Y1, Y5
 	VFMSUB231PD    Y2, Y3, Y5
 	VMOVAPD        Y0, Y6
-	VMOVDQU        416(R11), Y7
+	VMOVDQU        384(R11), Y7
 	VFMADD231PD    Y7, Y2, Y6
 	VSUBPD         Y4, Y6, Y8
 	VFMSUB231PD    Y2, Y7, Y8
@@ -6399,7 +6573,7 @@ loop:
 	VADDPD         Y8, Y6, Y6
 	VPADDQ         Y1, Y6, Y1
 	VMOVAPD        Y0, Y6
-	VMOVDQU        384(R11), Y8
+	VMOVDQU        416(R11), Y8
 	VFMADD231PD    Y8, Y2, Y6
 	VSUBPD         Y4, Y6, Y11
 	VFMSUB231PD    Y2, Y8, Y11
@@ -6433,7 +6607,7 @@ loop:
 	VFMSUB231PD    Y11, Y7, Y14
 	VMOVDQU        Y6, (R11)
 	VMOVAPD        Y12, Y6
-	VMOVDQU        Y1, 32(R11)
+	VMOVDQU        Y1, 64(R11)
 	VMOVDQU        512(R11), Y1
 	VFMADD231PD    Y1, Y3, Y6
 	VSUBPD         Y12, Y6, Y12
@@ -6442,7 +6616,7 @@ loop:
 	VPADDQ         Y15, Y6, Y6
 	VPADDQ         Y9, Y12, Y9
 	VMOVAPD        Y0, Y12
-	VMOVDQU        288(R11), Y14
+	VMOVDQU        32(R11), Y14
 	VFMADD231PD    Y14, Y2, Y12
 	VSUBPD         Y4, Y12, Y15
 	VFMSUB231PD    Y2, Y14, Y15
@@ -6456,7 +6630,7 @@ loop:
 	VFMADD231PD    Y11, Y8, Y12
 	VSUBPD         Y4, Y12, Y15
 	VFMSUB231PD    Y11, Y8, Y15
-	VMOVDQU        Y9, 64(R11)
+	VMOVDQU        Y9, 96(R11)
 	VMOVAPD        Y12, Y9
 	VFMADD231PD    Y1, Y7, Y9
 	VSUBPD         Y12, Y9, Y12
@@ -6513,7 +6687,7 @@ loop:
 	VFMSUB231PD    Y12, Y8, Y7
 	VPADDQ         Y9, Y6, Y6
 	VPADDQ         Y5, Y7, Y5
-	VPADDQ         32(R11), Y5, Y7
+	VPADDQ         64(R11), Y5, Y7
 	VPADDQ         Y5, Y5, Y8
 	VPADDQ         Y7, Y8, Y7
 	VPSLLQ         $0x04, Y5, Y5
@@ -6538,7 +6712,7 @@ loop:
 	VSUBPD         Y4, Y0, Y4
 	VFMSUB231PD    Y12, Y14, Y4
 	VPADDQ         Y1, Y4, Y1
-	VPADDQ         64(R11), Y1, Y4
+	VPADDQ         96(R11), Y1, Y4
 	VPADDQ         Y1, Y1, Y7
 	VPADDQ         Y4, Y7, Y4
 	VPSLLQ         $0x04, Y1, Y1
@@ -6548,32 +6722,15 @@ loop:
 	VPADDQ         Y3, Y4, Y3
 	VPSLLQ         $0x04, Y0, Y0
 	VPADDQ         Y3, Y0, Y0
-	VPADDQ         constant1747ffffffffff55<>+0(SB), Y2, Y2
-	VPADDQ         constanta27ffffffffffc1<>+0(SB), Y5, Y3
-	VPADDQ         constantc3afffffffffffcf<>+0(SB), Y6, Y4
-	VPADDQ         constantb68fffffffffffdc<>+0(SB), Y1, Y1
-	VPADDQ         constant7017ffffffffffea<>+0(SB), Y0, Y0
-	VMOVDQU        constant7ffffffffffff<>+0(SB), Y5
-	VPAND          Y5, Y2, Y6
-	VPSRLQ         $0x33, Y0, Y7
-	VPMULUDQ       constant13<>+0(SB), Y7, Y7
-	VPADDQ         Y6, Y7, Y6
-	VPAND          Y3, Y5, Y7
-	VPSRLQ         $0x33, Y2, Y2
-	VPADDQ         Y7, Y2, Y2
-	VPAND          Y4, Y5, Y7
-	VPSRLQ         $0x33, Y3, Y3
-	VPADDQ         Y7, Y3, Y3
-	VPAND          Y1, Y5, Y7
-	VPSRLQ         $0x33, Y4, Y4
-	VPADDQ         Y7, Y4, Y4
-	VPAND          Y0, Y5, Y0
-	VPSRLQ         $0x33, Y1, Y1
-	VPADDQ         Y0, Y1, Y0
-	VMOVDQU        Y6, 1920(AX)
+	VPADDQ         constant7b47ffffffffff55<>+0(SB), Y2, Y2
+	VMOVDQU        Y2, 1920(AX)
+	VPADDQ         constantfb67ffffffffffc1<>+0(SB), Y5, Y2
 	VMOVDQU        Y2, 1984(AX)
-	VMOVDQU        Y3, 2048(AX)
-	VMOVDQU        Y4, 2112(AX)
+	VPADDQ         constant422fffffffffffcf<>+0(SB), Y6, Y2
+	VMOVDQU        Y2, 2048(AX)
+	VPADDQ         constantc24fffffffffffdc<>+0(SB), Y1, Y1
+	VMOVDQU        Y1, 2112(AX)
+	VPADDQ         constant917ffffffffffea<>+0(SB), Y0, Y0
 	VMOVDQU        Y0, 2176(AX)
 	VMOVDQU        1280(AX), Y0
 	VMOVDQU        1600(AX), Y1
@@ -6661,35 +6818,107 @@ loop:
 	VZEROUPPER
 	RET
 
-DATA constant5c43ffffffffed39<>+0(SB)/8, $0x5c43ffffffffed39
-DATA constant5c43ffffffffed39<>+8(SB)/8, $0x5c43ffffffffed39
-DATA constant5c43ffffffffed39<>+16(SB)/8, $0x5c43ffffffffed39
-DATA constant5c43ffffffffed39<>+24(SB)/8, $0x5c43ffffffffed39
-GLOBL constant5c43ffffffffed39<>(SB), RODATA|NOPTR, $32
+DATA constant4403fffffffff680<>+0(SB)/8, $0x4403fffffffff680
+DATA constant4403fffffffff680<>+8(SB)/8, $0x4403fffffffff680
+DATA constant4403fffffffff680<>+16(SB)/8, $0x4403fffffffff680
+DATA constant4403fffffffff680<>+24(SB)/8, $0x4403fffffffff680
+GLOBL constant4403fffffffff680<>(SB), RODATA|NOPTR, $32
 
-DATA constantafdbffffffffff27<>+0(SB)/8, $0xafdbffffffffff27
-DATA constantafdbffffffffff27<>+8(SB)/8, $0xafdbffffffffff27
-DATA constantafdbffffffffff27<>+16(SB)/8, $0xafdbffffffffff27
-DATA constantafdbffffffffff27<>+24(SB)/8, $0xafdbffffffffff27
-GLOBL constantafdbffffffffff27<>(SB), RODATA|NOPTR, $32
+DATA constant4403ffffffffff80<>+0(SB)/8, $0x4403ffffffffff80
+DATA constant4403ffffffffff80<>+8(SB)/8, $0x4403ffffffffff80
+DATA constant4403ffffffffff80<>+16(SB)/8, $0x4403ffffffffff80
+DATA constant4403ffffffffff80<>+24(SB)/8, $0x4403ffffffffff80
+GLOBL constant4403ffffffffff80<>(SB), RODATA|NOPTR, $32
 
-DATA constant373ffffffffff1e<>+0(SB)/8, $0x0373ffffffffff1e
-DATA constant373ffffffffff1e<>+8(SB)/8, $0x0373ffffffffff1e
-DATA constant373ffffffffff1e<>+16(SB)/8, $0x0373ffffffffff1e
-DATA constant373ffffffffff1e<>+24(SB)/8, $0x0373ffffffffff1e
-GLOBL constant373ffffffffff1e<>(SB), RODATA|NOPTR, $32
+DATA constant3693fffffffffeaa<>+0(SB)/8, $0x3693fffffffffeaa
+DATA constant3693fffffffffeaa<>+8(SB)/8, $0x3693fffffffffeaa
+DATA constant3693fffffffffeaa<>+16(SB)/8, $0x3693fffffffffeaa
+DATA constant3693fffffffffeaa<>+24(SB)/8, $0x3693fffffffffeaa
+GLOBL constant3693fffffffffeaa<>(SB), RODATA|NOPTR, $32
 
-DATA constant570bffffffffff15<>+0(SB)/8, $0x570bffffffffff15
-DATA constant570bffffffffff15<>+8(SB)/8, $0x570bffffffffff15
-DATA constant570bffffffffff15<>+16(SB)/8, $0x570bffffffffff15
-DATA constant570bffffffffff15<>+24(SB)/8, $0x570bffffffffff15
-GLOBL constant570bffffffffff15<>(SB), RODATA|NOPTR, $32
+DATA constant36d3ffffffffff82<>+0(SB)/8, $0x36d3ffffffffff82
+DATA constant36d3ffffffffff82<>+8(SB)/8, $0x36d3ffffffffff82
+DATA constant36d3ffffffffff82<>+16(SB)/8, $0x36d3ffffffffff82
+DATA constant36d3ffffffffff82<>+24(SB)/8, $0x36d3ffffffffff82
+GLOBL constant36d3ffffffffff82<>(SB), RODATA|NOPTR, $32
 
-DATA constantaaa3ffffffffff0c<>+0(SB)/8, $0xaaa3ffffffffff0c
-DATA constantaaa3ffffffffff0c<>+8(SB)/8, $0xaaa3ffffffffff0c
-DATA constantaaa3ffffffffff0c<>+16(SB)/8, $0xaaa3ffffffffff0c
-DATA constantaaa3ffffffffff0c<>+24(SB)/8, $0xaaa3ffffffffff0c
-GLOBL constantaaa3ffffffffff0c<>(SB), RODATA|NOPTR, $32
+DATA constantc463ffffffffff9e<>+0(SB)/8, $0xc463ffffffffff9e
+DATA constantc463ffffffffff9e<>+8(SB)/8, $0xc463ffffffffff9e
+DATA constantc463ffffffffff9e<>+16(SB)/8, $0xc463ffffffffff9e
+DATA constantc463ffffffffff9e<>+24(SB)/8, $0xc463ffffffffff9e
+GLOBL constantc463ffffffffff9e<>(SB), RODATA|NOPTR, $32
+
+DATA constantc4a3ffffffffffb8<>+0(SB)/8, $0xc4a3ffffffffffb8
+DATA constantc4a3ffffffffffb8<>+8(SB)/8, $0xc4a3ffffffffffb8
+DATA constantc4a3ffffffffffb8<>+16(SB)/8, $0xc4a3ffffffffffb8
+DATA constantc4a3ffffffffffb8<>+24(SB)/8, $0xc4a3ffffffffffb8
+GLOBL constantc4a3ffffffffffb8<>(SB), RODATA|NOPTR, $32
+
+DATA constant5233ffffffffffd4<>+0(SB)/8, $0x5233ffffffffffd4
+DATA constant5233ffffffffffd4<>+8(SB)/8, $0x5233ffffffffffd4
+DATA constant5233ffffffffffd4<>+16(SB)/8, $0x5233ffffffffffd4
+DATA constant5233ffffffffffd4<>+24(SB)/8, $0x5233ffffffffffd4
+GLOBL constant5233ffffffffffd4<>(SB), RODATA|NOPTR, $32
+
+DATA constantc8bbfffffffff72b<>+0(SB)/8, $0xc8bbfffffffff72b
+DATA constantc8bbfffffffff72b<>+8(SB)/8, $0xc8bbfffffffff72b
+DATA constantc8bbfffffffff72b<>+16(SB)/8, $0xc8bbfffffffff72b
+DATA constantc8bbfffffffff72b<>+24(SB)/8, $0xc8bbfffffffff72b
+GLOBL constantc8bbfffffffff72b<>(SB), RODATA|NOPTR, $32
+
+DATA constant489bffffffffffbf<>+0(SB)/8, $0x489bffffffffffbf
+DATA constant489bffffffffffbf<>+8(SB)/8, $0x489bffffffffffbf
+DATA constant489bffffffffffbf<>+16(SB)/8, $0x489bffffffffffbf
+DATA constant489bffffffffffbf<>+24(SB)/8, $0x489bffffffffffbf
+GLOBL constant489bffffffffffbf<>(SB), RODATA|NOPTR, $32
+
+DATA constant1d3ffffffffffb1<>+0(SB)/8, $0x01d3ffffffffffb1
+DATA constant1d3ffffffffffb1<>+8(SB)/8, $0x01d3ffffffffffb1
+DATA constant1d3ffffffffffb1<>+16(SB)/8, $0x01d3ffffffffffb1
+DATA constant1d3ffffffffffb1<>+24(SB)/8, $0x01d3ffffffffffb1
+GLOBL constant1d3ffffffffffb1<>(SB), RODATA|NOPTR, $32
+
+DATA constant81b3ffffffffffa4<>+0(SB)/8, $0x81b3ffffffffffa4
+DATA constant81b3ffffffffffa4<>+8(SB)/8, $0x81b3ffffffffffa4
+DATA constant81b3ffffffffffa4<>+16(SB)/8, $0x81b3ffffffffffa4
+DATA constant81b3ffffffffffa4<>+24(SB)/8, $0x81b3ffffffffffa4
+GLOBL constant81b3ffffffffffa4<>(SB), RODATA|NOPTR, $32
+
+DATA constant3aebffffffffff96<>+0(SB)/8, $0x3aebffffffffff96
+DATA constant3aebffffffffff96<>+8(SB)/8, $0x3aebffffffffff96
+DATA constant3aebffffffffff96<>+16(SB)/8, $0x3aebffffffffff96
+DATA constant3aebffffffffff96<>+24(SB)/8, $0x3aebffffffffff96
+GLOBL constant3aebffffffffff96<>(SB), RODATA|NOPTR, $32
+
+DATA constantbb4bffffffffff55<>+0(SB)/8, $0xbb4bffffffffff55
+DATA constantbb4bffffffffff55<>+8(SB)/8, $0xbb4bffffffffff55
+DATA constantbb4bffffffffff55<>+16(SB)/8, $0xbb4bffffffffff55
+DATA constantbb4bffffffffff55<>+24(SB)/8, $0xbb4bffffffffff55
+GLOBL constantbb4bffffffffff55<>(SB), RODATA|NOPTR, $32
+
+DATA constant3b6bffffffffffc1<>+0(SB)/8, $0x3b6bffffffffffc1
+DATA constant3b6bffffffffffc1<>+8(SB)/8, $0x3b6bffffffffffc1
+DATA constant3b6bffffffffffc1<>+16(SB)/8, $0x3b6bffffffffffc1
+DATA constant3b6bffffffffffc1<>+24(SB)/8, $0x3b6bffffffffffc1
+GLOBL constant3b6bffffffffffc1<>(SB), RODATA|NOPTR, $32
+
+DATA constant8233ffffffffffcf<>+0(SB)/8, $0x8233ffffffffffcf
+DATA constant8233ffffffffffcf<>+8(SB)/8, $0x8233ffffffffffcf
+DATA constant8233ffffffffffcf<>+16(SB)/8, $0x8233ffffffffffcf
+DATA constant8233ffffffffffcf<>+24(SB)/8, $0x8233ffffffffffcf
+GLOBL constant8233ffffffffffcf<>(SB), RODATA|NOPTR, $32
+
+DATA constant253ffffffffffdc<>+0(SB)/8, $0x0253ffffffffffdc
+DATA constant253ffffffffffdc<>+8(SB)/8, $0x0253ffffffffffdc
+DATA constant253ffffffffffdc<>+16(SB)/8, $0x0253ffffffffffdc
+DATA constant253ffffffffffdc<>+24(SB)/8, $0x0253ffffffffffdc
+GLOBL constant253ffffffffffdc<>(SB), RODATA|NOPTR, $32
+
+DATA constant491bffffffffffea<>+0(SB)/8, $0x491bffffffffffea
+DATA constant491bffffffffffea<>+8(SB)/8, $0x491bffffffffffea
+DATA constant491bffffffffffea<>+16(SB)/8, $0x491bffffffffffea
+DATA constant491bffffffffffea<>+24(SB)/8, $0x491bffffffffffea
+GLOBL constant491bffffffffffea<>(SB), RODATA|NOPTR, $32
 
 DATA sha512InitialState<>+0(SB)/8, $0x6a09e667f3bcc908
 DATA sha512InitialState<>+8(SB)/8, $0xbb67ae8584caa73b
@@ -6790,7 +7019,7 @@ TEXT ·hashBlocksAVX2(SB), $0-24
 	MOVQ blocks+8(FP), CX
 	MOVQ lanes+16(FP), DX
 
-loop11:
+loop13:
 	VPBROADCASTQ sha512InitialState<>+0(SB), Y0
 	VMOVDQU      Y0, (AX)
 	VPBROADCASTQ sha512InitialState<>+8(SB), Y0
@@ -6810,7 +7039,7 @@ loop11:
 	LEAQ         sha512RoundConstants<>+0(SB), BX
 	MOVQ         $0x00000005, SI
 
-loop12:
+loop14:
 	VMOVDQU      (AX), Y0
 	VMOVDQU      64(AX), Y1
 	VMOVDQU      128(AX), Y2
@@ -7837,7 +8066,7 @@ loop12:
 	VMOVDQU      Y7, 448(AX)
 	ADDQ         $0x00000080, BX
 	DECQ         SI
-	JNZ          loop12
+	JNZ          loop14
 	VMOVDQU      (AX), Y0
 	VPBROADCASTQ sha512InitialState<>+0(SB), Y1
 	VPADDQ       Y0, Y1, Y0
@@ -7873,6 +8102,6 @@ loop12:
 	ADDQ         $0x20, AX
 	ADDQ         $0x20, CX
 	SUBQ         $0x04, DX
-	JGT          loop11
+	JGT          loop13
 	VZEROUPPER
 	RET

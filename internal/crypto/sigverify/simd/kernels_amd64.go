@@ -2,10 +2,15 @@
 
 package simd
 
-import "unsafe"
+import (
+	"math"
+	"slices"
+	"unsafe"
+)
 
 // The generator depends on the layouts of the types in this file. Every kernel
 // requires and produces limbs below 2^51 + 2^18, and its output may alias an input.
+// Only the points and buckets of accumulateTerms have a format of their instruction set.
 
 const (
 	limbCount = 5
@@ -66,7 +71,11 @@ type kernelSet struct {
 	addPoints func(sum, addend *pointVector, twoD *fieldBatch)
 	// doubleAndAdd sets point to [2^count]point + addend. scales must be addendScales.
 	doubleAndAdd func(point *singlePoint, count int, addend, scales *singlePoint)
-	// loadBucketRow transposes row into out.
+	// convertTerms converts points in place to the format of accumulateTerms.
+	convertTerms func(points *affineBatch)
+	// identityRow has the identity in that format.
+	identityRow *bucketRow
+	// loadBucketRow transposes row into out, and converts it from that format.
 	loadBucketRow func(out *pointVector, row *bucketRow)
 	// accumulateTerms adds each point with an index in [first, end), which must not be empty, to one
 	// bucket in each of vectorLanes lanes: that of its digit's magnitude, negated if the digit is
@@ -90,8 +99,25 @@ type (
 )
 
 var kernelSets = map[InstructionSet]*kernelSet{
-	IFMA: {8, multiplyBatchIFMA, squareBatchIFMA, addPointsIFMA, doubleAndAddIFMA, loadBucketRowIFMA, accumulateTermsIFMA, hashBlocksIFMA},
-	AVX2: {4, multiplyBatchAVX2, squareBatchAVX2, addPointsAVX2, doubleAndAddAVX2, loadBucketRowAVX2, accumulateTermsAVX2, hashBlocksAVX2},
+	IFMA: {
+		8, multiplyBatchIFMA, squareBatchIFMA, addPointsIFMA, doubleAndAddIFMA,
+		func(*affineBatch) {}, newIdentityRow(1), loadBucketRowIFMA, accumulateTermsIFMA, hashBlocksIFMA,
+	},
+	// The AVX2 format has float64 limbs from -2^50 to below 2^50 + 2^18, times 2^-51. Only a bucket's Z has integers, below 2^60.
+	AVX2: {
+		4, multiplyBatchAVX2, squareBatchAVX2, addPointsAVX2, doubleAndAddAVX2,
+		convertTermsAVX2, newIdentityRow(math.Float64bits(0x1p-51)), loadConvertedRowAVX2, accumulateTermsAVX2, hashBlocksAVX2,
+	},
+}
+
+// newIdentityRow takes the limb 1 of Y-X and Y+X.
+func newIdentityRow(one uint64) *bucketRow {
+	return (*bucketRow)(slices.Repeat([]bucket{{{one, one, 1, 0}}}, laneCount))
+}
+
+func loadConvertedRowAVX2(out *pointVector, row *bucketRow) {
+	loadBucketRowAVX2(out, row)
+	convertBucketsAVX2(out)
 }
 
 // addBatchAVX2 sets out to a + b. Both instruction sets use it and the next four kernels.
@@ -131,6 +157,8 @@ func multiplyBatchAVX2(out, a, b *fieldBatch)
 func squareBatchAVX2(out, a *fieldBatch, count, lanes int)
 func addPointsAVX2(sum, addend *pointVector, twoD *fieldBatch)
 func doubleAndAddAVX2(point *singlePoint, count int, addend, scales *singlePoint)
+func convertTermsAVX2(points *affineBatch)
+func convertBucketsAVX2(buckets *pointVector)
 func loadBucketRowAVX2(out *pointVector, row *bucketRow)
 func accumulateTermsAVX2(buckets *bucket, window *window, points *affineBatch, digits *uint16, first, end int)
 func hashBlocksAVX2(digests *digestVector, blocks *blockVector, lanes int)

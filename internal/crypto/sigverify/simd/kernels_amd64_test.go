@@ -362,6 +362,11 @@ func benchmarkKernels(b *testing.B, kernels *kernelSet) {
 	const termCount = 2048
 	w.encodings = slices.Repeat([]*[32]byte{negativeBasePoint}, termCount)
 	w.decompressAll(&w.terms.points, w.encodings)
+	converted := slices.Clone(w.terms.points)
+	kernels.convertPoints(converted)
+	for row := range w.rows {
+		w.rows[row] = *kernels.identityRow
+	}
 	scalars := make([]halfScalar, termCount)
 	for index := range scalars {
 		scalars[index] = halfScalar{random.Uint64(), random.Uint64()}
@@ -376,7 +381,7 @@ func benchmarkKernels(b *testing.B, kernels *kernelSet) {
 		{"square", 100 * batchWidth, func() { kernels.squareBatch(&w.x, curveD, 100, batchWidth) }},
 		{"decompress", termCount, func() { w.decompressAll(&w.terms.points, w.encodings) }},
 		{"accumulate", termCount * kernels.vectorLanes, func() {
-			kernels.accumulateTerms(&w.rows[0][0], widest, &w.terms.points[0], (*uint16)(unsafe.Pointer(&scalars[0])), 0, termCount)
+			kernels.accumulateTerms(&w.rows[0][0], widest, &converted[0], (*uint16)(unsafe.Pointer(&scalars[0])), 0, termCount)
 		}},
 		{"add", laneCount, func() { kernels.addPoints(&w.running, &w.addend, curveTwoD) }},
 		{"double", 100, func() { kernels.doubleAndAdd(&w.total, 100, &w.windowSum, addendScales) }},

@@ -72,6 +72,7 @@ func newKeyTable(kernels *kernelSet, keys []chain.PublicKey) *keyTable {
 	if !d.decompressAll(&table.points, encodings) {
 		panic("a point that the library decompresses is not on the curve")
 	}
+	kernels.convertPoints(table.points)
 	return table
 }
 
@@ -100,6 +101,7 @@ func (w *workspace) sumTableTerms(plan *windowPlan) {
 		scalars[1], scalars[3] = halfScalar{scalars[0][0] >> 8, scalars[0][1] >> 8}, halfScalar{scalars[2][0] >> 8, scalars[2][1] >> 8}
 	}
 	w.ranges = append(w.ranges, termRange{&w.terms.points[0], &w.terms.lowHalves[0], 0, w.terms.firstWide})
+	w.multiscalar.kernels.convertPoints(w.terms.points)
 	w.total = identityPoint
 	w.addHalves(plan, len(w.ranges)-1, w.ranges...)
 }

@@ -48,7 +48,6 @@ var (
 	}
 	// bytePlans cover only the low 8 bits of a lane, for a keyTable.
 	bytePlans     = []*windowPlan{newWindowPlan(2, 2, 2, 2), newWindowPlan(3, 3, 2), newWindowPlan(4, 4), newWindowPlan(8)}
-	identityRow   = bucketRow(slices.Repeat([]bucket{{{1, 1, 1, 0}}}, laneCount))
 	identityPoint = singlePoint{{1, 1, 1, 0}}
 	// addendScales holds the factors 1, 1, 2 and 2d of an addend's coordinates.
 	addendScales = func() *singlePoint {
@@ -127,7 +126,7 @@ type termRange struct {
 func (m *multiscalar) sumWindow(sum *pointVector, window *window, ranges []termRange) {
 	rows := m.rows[:1<<(window.width-1)+1]
 	for row := range rows {
-		rows[row] = identityRow
+		rows[row] = *m.kernels.identityRow
 	}
 	for lane := 0; lane < laneCount; lane += m.kernels.vectorLanes {
 		for _, terms := range ranges {
@@ -168,8 +167,16 @@ func (m *multiscalar) addHalves(plan *windowPlan, denseCount int, ranges ...term
 	}
 }
 
-// sumTerms sets total to the sum of all terms.
+// convertPoints converts points in place to the format of accumulateTerms.
+func (k *kernelSet) convertPoints(points []affineBatch) {
+	for index := range points {
+		k.convertTerms(&points[index])
+	}
+}
+
+// sumTerms sets total to the sum of all terms, and converts their points.
 func (m *multiscalar) sumTerms(terms *termList) {
+	m.kernels.convertPoints(terms.points)
 	m.total = identityPoint
 	points, lowHalves, termCount := &terms.points[0], &terms.lowHalves[0], len(terms.lowHalves)
 	m.addHalves(terms.highPlan, 1, termRange{points, &terms.highHalves[0], terms.firstWide, termCount})

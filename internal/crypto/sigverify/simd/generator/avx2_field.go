@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
@@ -17,19 +18,30 @@ import (
 //
 // Within such a range the bit pattern of a float64 is a linear function of its value, so integer
 // additions sum the parts. Go always rounds to nearest, which leaves a remainder of at most 2^50.
+//
+// A register holds a limb times limbScale, and so a product times its square. A power of two changes no mantissa.
 const (
 	unsignedAnchor = 0x1p103
 	signedAnchor   = 0x1.8p103
 	lowAnchor      = 0x1.8p52
 	// integerAnchor is the float64 whose mantissa bits are an integer below 2^52.
 	integerAnchor = 0x1p52
-	maxRemainder  = 1 << (limbBits - 1)
+	// limbScale turns integerAnchor into 2, whose bit pattern is the single bit anchorBit.
+	limbScale    = 0x1p-51
+	anchorBit    = 1 << 62
+	maxRemainder = 1 << (limbBits - 1)
 	// maxGroupSize is the number of remainders whose sum stays in the range of lowAnchor.
 	maxGroupSize = 2
 )
 
 // floatRange bounds a register that holds integers as float64 values.
 type floatRange struct{ low, high int64 }
+
+// centeredRange bounds the float64 limbs in memory.
+var centeredRange = floatRange{-maxRemainder, maxStoredLimb - maxRemainder}
+
+// maxUncarriedLimb bounds the Z coordinate of a bucket, which is never a factor.
+const maxUncarriedLimb = 1<<60 - 1
 
 // avx2Field has factors whose limbs are float64 values.
 type avx2Field struct{}
@@ -41,16 +53,24 @@ func makeFloat(register reg.VecVirtual, bounds floatRange) vector {
 	return vector{register: register, bound: math.MaxUint64, float: &bounds}
 }
 
-func loadFloatConstant(value float64) reg.VecVirtual {
-	return target.loadConstant(math.Float64bits(value))
+func loadProductConstant(value float64) reg.VecVirtual {
+	return target.loadConstant(math.Float64bits(value * limbScale * limbScale))
+}
+
+// subtractAnchor returns mantissa - center. anchored is anchorBit plus mantissa, which is in the range of bounds.
+func subtractAnchor(anchored reg.VecVirtual, bounds floatRange, center int64) vector {
+	if bounds.low < 0 || bounds.high >= integerAnchor {
+		panic(fmt.Sprintf("mantissa range %v exceeds 52 bits", bounds))
+	}
+	result := asm.YMM()
+	asm.VSUBPD(target.loadConstant(math.Float64bits(float64(integerAnchor+center)*limbScale)), anchored, result)
+	return makeFloat(result, floatRange{bounds.low - center, bounds.high - center})
 }
 
 // convertToFloat returns limb - center.
 func convertToFloat(limb vector, center int64) vector {
 	requireBound(limb, integerAnchor-1)
-	anchored, result := materializeOffset(target.addConstant(limb, math.Float64bits(integerAnchor))), asm.YMM()
-	asm.VSUBPD(loadFloatConstant(float64(integerAnchor+center)), anchored.register, result)
-	return makeFloat(result, floatRange{-center, int64(limb.bound) - center})
+	return subtractAnchor(materializeOffset(target.addConstant(limb, anchorBit)).register, floatRange{0, int64(limb.bound)}, center)
 }
 
 func addTimes19(sum, addend vector) vector {
@@ -66,10 +86,77 @@ func (avx2Field) carryToStored(e element) element {
 	return carryLimbs(e, makeConstant(limbMask), addTimes19)
 }
 
-// carryToFactor centers the limbs on zero, which lets more products share an anchor.
+// carryToFactor centers the limbs on zero, which lets more products share an anchor. It adds anchorBit together with the
+// pending offset and keeps it through the mask. Each carry is then anchorCarry too large, which the center absorbs.
 func (f avx2Field) carryToFactor(e element, _ storedElement) factor {
-	carried := f.carryToStored(mapLimbs(func(index int) vector { return target.addConstant(e[index], maxRemainder) }))
-	return mapLimbs(func(index int) vector { return convertToFloat(carried[index], maxRemainder) }).getLimb
+	const anchorCarry = anchorBit >> limbBits
+	if slices.ContainsFunc(e[:], func(limb vector) bool { return limb.bound >= anchorBit-maxRemainder }) {
+		// Only a doubling has such limbs.
+		carried := f.carryToStored(mapLimbs(func(index int) vector { return target.addConstant(e[index], maxRemainder) }))
+		return mapLimbs(func(index int) vector { return convertToFloat(carried[index], maxRemainder) }).getLimb
+	}
+	anchored := mapLimbs(func(index int) vector {
+		centered := target.addConstant(e[index], maxRemainder)
+		requireBound(centered, anchorBit-1)
+		return materializeOffset(target.addConstant(centered, anchorBit))
+	})
+	return mapLimbs(func(index int) vector {
+		limb := maskVector(anchored[index], makeConstant(anchorBit|limbMask))
+		carry, weight := shiftRight(anchored[(index+limbCount-1)%limbCount], limbBits), int64(1)
+		var sum vector
+		if index == 0 {
+			sum, weight = addTimes19(limb, carry), 19
+		} else {
+			sum = addVectors(limb, carry)
+		}
+		return subtractAnchor(sum.register, floatRange{weight * anchorCarry, limbMask + weight*int64(carry.bound)}, maxRemainder+weight*anchorCarry)
+	}).getLimb
+}
+
+// storeOperand stores centered float64 limbs, which need no conversion and let two products share an anchor.
+func (f avx2Field) storeOperand(destination storedElement, e element) {
+	for index, limb := range mapLimbs(f.carryToFactor(e, destination)) {
+		if bounds := limb.float; bounds.low < centeredRange.low || bounds.high > centeredRange.high {
+			panic(fmt.Sprintf("limb range %v exceeds %v", bounds, centeredRange))
+		}
+		target.emitMove(limb.register, destination.getLimbAddress(index))
+	}
+}
+
+func (avx2Field) convertOperand(stored factor) factor {
+	var loaded element
+	return func(index int) vector {
+		if loaded[index].register == nil {
+			loaded[index] = makeFloat(stored(index).register, centeredRange)
+		}
+		return loaded[index]
+	}
+}
+
+func (avx2Field) storeSummand(destination storedElement, e element) {
+	for index, limb := range e {
+		requireBound(limb, maxUncarriedLimb)
+		target.emitMove(materializeOffset(limb).register, destination.getLimbAddress(index))
+	}
+}
+
+func (avx2Field) loadSummand(source storedElement) element {
+	return mapLimbs(func(index int) vector {
+		return vector{register: loadRegister(source.getLimbAddress(index)), bound: maxUncarriedLimb}
+	})
+}
+
+// readOperand returns the integer limbs of an element of storeOperand.
+func readOperand(source storedElement) element {
+	excess := new(big.Int)
+	for range limbCount {
+		excess.Add(excess.Lsh(excess, limbBits), big.NewInt(-centeredRange.low))
+	}
+	return subtractExcess(mapLimbs(func(index int) vector {
+		anchored := asm.YMM()
+		asm.VADDPD(target.loadConstant(math.Float64bits(float64(integerAnchor-centeredRange.low)*limbScale)), loadRegister(source.getLimbAddress(index)), anchored)
+		return vector{register: anchored, bound: uint64(centeredRange.high - centeredRange.low), offset: 1<<64 - anchorBit}
+	}), excess)
 }
 
 // convertStored emits each limb on its first use, which keeps the live ranges short.
@@ -116,7 +203,7 @@ type columnSums struct {
 
 // addPart adds a float64 whose bit pattern minus that of anchor is in [-below, above].
 func (c *columnSums) addPart(column int, register reg.VecVirtual, anchor float64, below, above uint64) {
-	part := vector{register: register, bound: addBounds(below, above), offset: below - math.Float64bits(anchor)}
+	part := vector{register: register, bound: addBounds(below, above), offset: below - math.Float64bits(anchor*limbScale*limbScale)}
 	c.excess.Add(&c.excess, new(big.Int).Lsh(new(big.Int).SetUint64(below), uint(column*limbBits)))
 	if c.columns[column].register != nil {
 		part = addVectors(c.columns[column], part)
@@ -130,7 +217,7 @@ func addGroup(sums *columnSums, column int, group []limbProduct) {
 	if anchor == 0 {
 		panic(fmt.Sprintf("high part %#x is out of range", maxHigh))
 	}
-	high, subtrahend := loadFloatConstant(anchor), loadFloatConstant(anchor+lowAnchor)
+	high, subtrahend := loadProductConstant(anchor), loadProductConstant(anchor+lowAnchor)
 	var lowSum reg.VecVirtual
 	for _, product := range group {
 		nextHigh, low := asm.YMM(), asm.YMM()
@@ -167,11 +254,16 @@ func sumProducts(listProducts func(column int) []limbProduct) (result element) {
 			result[column-limbCount] = addTimes19(sums.columns[column-limbCount], sums.columns[column])
 		}
 	}
+	return subtractExcess(result, &sums.excess)
+}
+
+// subtractExcess returns e - excess modulo p.
+func subtractExcess(e element, excess *big.Int) element {
 	modulus := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
-	correction := new(big.Int).Mod(new(big.Int).Neg(&sums.excess), modulus)
+	correction := new(big.Int).Mod(new(big.Int).Neg(excess), modulus)
 	return mapLimbs(func(index int) vector {
 		limb := new(big.Int).Rsh(correction, uint(index*limbBits))
-		return target.addConstant(result[index], limb.And(limb, big.NewInt(limbMask)).Uint64())
+		return target.addConstant(e[index], limb.And(limb, big.NewInt(limbMask)).Uint64())
 	})
 }
 
@@ -206,31 +298,46 @@ func (avx2Field) squareFactor(a factor) element {
 // generateAVX2SquareKernel keeps centered float64 limbs in out between squarings. It alternates between
 // the vectors, which hide each other's latency.
 func generateAVX2SquareKernel() {
-	stateRange := floatRange{-maxRemainder, maxStoredLimb - maxRemainder}
 	beginFunction("squareBatch", "func(out, a *uint64, count, lanes int)")
 	f := target.newField()
 	repeatForState := func(pointers []operand.Mem, emitBody func(state storedElement)) {
 		out := loadPointer("out")
 		repeatForVectors(loadParameter("lanes"), append(pointers, out), func() { emitBody(getBatchElement(out)) })
 	}
-	storeState := func(state storedElement, e element) {
-		for index, limb := range mapLimbs(f.carryToFactor(e, state)) {
-			if bounds := limb.float; bounds.low < stateRange.low || bounds.high > stateRange.high {
-				panic(fmt.Sprintf("limb range %v exceeds %v", bounds, stateRange))
-			}
-			target.emitMove(limb.register, state.getLimbAddress(index))
-		}
-	}
 	squareState := func(state storedElement) element {
 		return f.squareFactor(mapLimbs(func(index int) vector {
-			return makeFloat(declareReadOnly(state.getLimbAddress(index)), stateRange)
+			return makeFloat(declareReadOnly(state.getLimbAddress(index)), centeredRange)
 		}).getLimb)
 	}
 	a := loadPointer("a")
-	repeatForState([]operand.Mem{a}, func(state storedElement) { storeState(state, loadElement(getBatchElement(a))) })
+	repeatForState([]operand.Mem{a}, func(state storedElement) { f.storeOperand(state, loadElement(getBatchElement(a))) })
 	repeatAllButLast(loadParameter("count"), func() {
-		repeatForState(nil, func(state storedElement) { storeState(state, squareState(state)) })
+		repeatForState(nil, func(state storedElement) { f.storeOperand(state, squareState(state)) })
 	})
 	repeatForState(nil, func(state storedElement) { storeElement(state, f.carryToStored(squareState(state))) })
+	endFunction()
+}
+
+// generateAVX2ConvertKernels emits the conversions between stored limbs and those of accumulateTerms.
+func generateAVX2ConvertKernels() {
+	beginFunction("convertTerms", "func(points *uint64)")
+	f, points := target.newField(), loadPointer("points")
+	repeatForVectors(loadInteger(batchWidth), []operand.Mem{points}, func() {
+		for offset := 0; offset < affineBatchBytes; offset += fieldBatchBytes {
+			field := getBatchElement(points.Offset(offset))
+			f.storeOperand(field, loadElement(field))
+		}
+	})
+	endFunction()
+
+	beginFunction("convertBuckets", "func(buckets *uint64)")
+	buckets := loadPointer("buckets")
+	repeatForVectors(loadInteger(laneCount), []operand.Mem{buckets}, func() {
+		point := getPoint(buckets)
+		for _, coordinate := range []storedElement{point.yMinusX, point.yPlusX, point.t} {
+			storeElement(coordinate, f.carryToStored(readOperand(coordinate)))
+		}
+		storeElement(point.z, f.carryToStored(f.loadSummand(point.z)))
+	})
 	endFunction()
 }

@@ -121,6 +121,7 @@ func generateBucketKernels() {
 	beginFunction("accumulateTerms", "func(buckets, window, points *uint64, digits *uint16, first, end int)")
 	scratch := allocateAligned(curveScratchBytes + pointBytes)
 	c, point := newCurve(scratch), scratch.Offset(curveScratchBytes)
+	c.hasBucketFormat = true
 	rows, index := loadPointer("buckets"), loadParameter("first")
 	asm.Label("loop")
 	scalar := asm.GP64()
@@ -131,13 +132,13 @@ func generateBucketKernels() {
 	term := locateTerm(index)
 	// selectField broadcasts one field of the affine point, and another in the negative lanes.
 	selectField := func(positive, negative int) factor {
-		return c.convertStored(func(limb int) vector {
+		return c.convertOperand(func(limb int) vector {
 			return target.broadcastSigned(getBatchElement(term.Offset(positive*fieldBatchBytes)).getLimbAddress(limb),
 				getBatchElement(term.Offset(negative*fieldBatchBytes)).getLimbAddress(limb), negativeLanes)
 		})
 	}
 	sum := getPoint(point)
-	c.addOperand(sum, selectField(0, 1), selectField(1, 0), selectField(2, 3), func() element { return loadElement(sum.z) })
+	c.addOperand(sum, selectField(0, 1), selectField(1, 0), selectField(2, 3), func() element { return c.loadSummand(sum.z) })
 	scatterBuckets(buckets, point)
 	asm.INCQ(index)
 	asm.CMPQ(index, getParameterAddress("end"))

@@ -33,6 +33,12 @@ type field interface {
 	carryToFactor(e element, scratch storedElement) factor
 	// carryToStored returns limbs that may be stored.
 	carryToStored(e element) element
+
+	// The other methods define the memory formats of accumulateTerms. An operand is only multiplied, and a summand only added.
+	storeOperand(destination storedElement, e element)
+	convertOperand(stored factor) factor
+	storeSummand(destination storedElement, e element)
+	loadSummand(source storedElement) element
 }
 
 type fieldInstructions interface{ newField() field }

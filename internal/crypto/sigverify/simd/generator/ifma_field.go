@@ -30,6 +30,14 @@ func (f ifmaField) carryToFactor(e element, scratch storedElement) factor {
 	return scratch.loadLimb
 }
 
+func (f ifmaField) storeOperand(destination storedElement, e element) {
+	storeElement(destination, f.carryToStored(e))
+}
+
+func (ifmaField) convertOperand(stored factor) factor                 { return stored }
+func (f ifmaField) storeSummand(destination storedElement, e element) { f.storeOperand(destination, e) }
+func (ifmaField) loadSummand(source storedElement) element            { return loadElement(source) }
+
 // columns holds a product before reduction: column k has weight 2^(51k). IFMA
 // splits a limb product at bit 52, so its high part counts twice in the next column.
 type columns [2 * limbCount]vector

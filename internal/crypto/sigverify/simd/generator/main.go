@@ -49,6 +49,7 @@ func main() {
 	case "AVX2":
 		target = avx2{}
 		generateAVX2SquareKernel()
+		generateAVX2ConvertKernels()
 		generateLinearKernels()
 	default:
 		log.Fatalf("-target is %q, expected IFMA or AVX2", targetName)

@@ -26,16 +26,27 @@ type curve struct {
 	// scratch has curveScratchBytes, for the four factors.
 	scratch    operand.Mem
 	e, f, g, h factor
+	// hasBucketFormat is set if points in memory have operands and a summand Z.
+	hasBucketFormat bool
 }
 
 const curveScratchBytes = 4 * elementBytes
 
 func newCurve(scratch operand.Mem) *curve { return &curve{field: target.newField(), scratch: scratch} }
 
-func (c *curve) loadFactor(source storedElement) factor { return c.convertStored(source.loadLimb) }
+func (c *curve) loadFactor(source storedElement) factor {
+	if c.hasBucketFormat {
+		return c.convertOperand(source.loadLimb)
+	}
+	return c.convertStored(source.loadLimb)
+}
 
 func (c *curve) storeCarried(destination storedElement, e element) {
-	storeElement(destination, c.carryToStored(e))
+	if c.hasBucketFormat {
+		c.storeOperand(destination, e)
+	} else {
+		storeElement(destination, c.carryToStored(e))
+	}
 }
 
 // carryDifferenceAndSum uses the scratch elements at scratchIndex and after it.
@@ -50,7 +61,11 @@ func (c *curve) finishPoint(out storedPoint) {
 	y, x := c.multiplyFactors(c.g, c.h), c.multiplyFactors(c.e, c.f)
 	c.storeCarried(out.yMinusX, subtractElements(y, x))
 	c.storeCarried(out.yPlusX, addElements(y, x))
-	c.storeCarried(out.z, c.multiplyFactors(c.g, c.f))
+	if z := c.multiplyFactors(c.g, c.f); c.hasBucketFormat {
+		c.storeSummand(out.z, z)
+	} else {
+		c.storeCarried(out.z, z)
+	}
 }
 
 // addOperand adds a second point, given by its Y-X, Y+X and 2dT, to p in place.
