@@ -49,9 +49,9 @@ func signZipfTransfers(count int, accountCount float64) []chain.SignatureCheck {
 
 // BenchmarkBlock reports the median time per signature of blocks of 8 million senders, each with cold first- and second-level caches.
 func BenchmarkBlock(b *testing.B) {
-	getChecks := sync.OnceValue(func() []chain.SignatureCheck { return signZipfTransfers(400_000, 8e6) })
+	getChecks := sync.OnceValue(func() []chain.SignatureCheck { return signZipfTransfers(384_000, 8e6) })
 	evicting := make([]byte, 16<<20)
-	for _, size := range []int{250, 1000, 4000, 8000} {
+	for _, size := range []int{250, 1000, 4000, 12000} {
 		for _, set := range simd.ListSupported() {
 			base := newVectorVerifier(set).(*verifier)
 			var rootSums []byte

@@ -52,11 +52,11 @@ func TestRootSumsChangeNoVerdict(t *testing.T) {
 }
 
 func TestRootSumsCoverEveryPart(t *testing.T) {
-	allChecks := signMessages(10300, func(index int) uint64 { return uint64(index % 3000) })
+	allChecks := signMessages(24600, func(index int) uint64 { return uint64(index % 24500) })
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	for _, set := range simd.ListSupported() {
 		summing := newVectorVerifier(set).(*verifier)
-		for _, size := range []int{800, 10300} {
+		for _, size := range []int{800, 24576, 24600} {
 			checks := allChecks[:size]
 			rootSums := summing.AppendRootSums(nil, checks, math.MaxInt)
 			for _, processorCount := range []int{1, 3} {
@@ -64,10 +64,13 @@ func TestRootSumsCoverEveryPart(t *testing.T) {
 				if !summing.VerifyWithRootSums(checks, rootSums) || !summing.verifyEquation(checks, rootSums) {
 					t.Fatalf("%s: %d valid checks are rejected on %d processors", set, size, processorCount)
 				}
+				if !summing.verifyBatch(checks) {
+					t.Fatalf("%s: %d valid checks are rejected without sums", set, size)
+				}
 				boundary := simd.GetPartStart(1, max(2, processorCount), size, rootSums)
 				for _, index := range []int{0, boundary - 1, boundary, size - 1} {
 					modified := slices.Clone(checks)
-					if modified[index].Message = nil; summing.VerifyWithRootSums(modified, rootSums) {
+					if modified[index].Message = nil; summing.VerifyWithRootSums(modified, rootSums) || (processorCount == 1 && summing.verifyBatch(modified)) {
 						t.Fatalf("%s: the invalid check %d of %d is accepted on %d processors", set, index, size, processorCount)
 					}
 				}

@@ -134,7 +134,7 @@ func mutateCheck(check chain.SignatureCheck, random *rand.Rand, boundaries [][32
 func TestStructuredBatchesMatchTheReference(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	commitmentCount, sizeStep := testutil.SelectCoverage(4, 40), testutil.SelectCoverage(23, 3)
-	boundarySizes := testutil.SelectCoverage([]int{512}, []int{384, 512, 768, 1024, 2048, 4096, 8192, 10240})
+	boundarySizes := testutil.SelectCoverage([]int{512}, []int{384, 512, 768, 1024, 2048, 4096, 8192, 10240, 24576})
 	validatorScalar := drawInteger(random)
 	points := slices.Concat(listSmallOrderPoints(), listRelatedPoints(big.NewInt(1), random), listRelatedPoints(validatorScalar, random))
 	for value := int64(-9); value <= 9; value++ {

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// maxBatchSize holds a full block of the default size, so that each of its keys is
-	// one term. It bounds a workspace at about 5 MB. Longer inputs are split evenly.
-	maxBatchSize = 10240
+	// maxBatchSize holds a full block of the default size, so that each of its keys is one term and can have a root sum.
+	// A workspace takes 300 to 550 bytes per signature. Longer inputs are split evenly.
+	maxBatchSize = 24576
 	// maxSmallBatchSize separates the workspaces of blocks from those of the many small batches, which then stay small.
 	maxSmallBatchSize = 512
 )

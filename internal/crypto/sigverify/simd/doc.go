@@ -15,7 +15,7 @@
 //     (scalar_amd64.go). Any representative modulo the group order will do, because
 //     the factor 8 removes the small-order components.
 //  3. Decompress 16 points at a time (field_amd64.go). Fixed keys come from a table (keytable_amd64.go),
-//     and other recent keys need no square root (hints_amd64.go).
+//     and other recent keys need no square root (hints_amd64.go). With root sums, few points need one (rootsums.go).
 //  4. Evaluate the sum with Pippenger's method, one window per lane (multiscalar_amd64.go).
 //
 // # Limb bounds
@@ -27,7 +27,8 @@
 // 64-bit limbs below 2^51 + 19*2^13, which restores the invariant.
 //
 // AVX2 uses fused multiply-adds on float64 values, with no rounding error in the result
-// (generator/avx2_field.go). IFMA reads the low 52 bits of each factor, and inside its kernels:
+// (generator/avx2_field.go). As the one exception to the invariant, it keeps the terms and buckets of step 4
+// in that form (kernels_amd64.go). IFMA reads the low 52 bits of each factor, and inside its kernels:
 //
 //   - Column k of a product is the low parts with i+j = k plus twice the high parts with i+j = k-1.
 //     In units of 2^52 the ten columns are below 1, 3, 5, 6, 8, 7, 6, 4, 3 and 1.

@@ -73,9 +73,11 @@ type kernelSet struct {
 	doubleAndAdd func(point *singlePoint, count int, addend, scales *singlePoint)
 	// convertTerms converts points in place to the format of accumulateTerms.
 	convertTerms func(points *affineBatch)
+	// convertBuckets converts buckets in place from that format.
+	convertBuckets func(buckets *pointVector)
 	// identityRow has the identity in that format.
 	identityRow *bucketRow
-	// loadBucketRow transposes row into out, and converts it from that format.
+	// loadBucketRow transposes row into out.
 	loadBucketRow func(out *pointVector, row *bucketRow)
 	// accumulateTerms adds each point with an index in [first, end), which must not be empty, to one
 	// bucket in each of vectorLanes lanes: that of its digit's magnitude, negated if the digit is
@@ -101,23 +103,18 @@ type (
 var kernelSets = map[InstructionSet]*kernelSet{
 	IFMA: {
 		8, multiplyBatchIFMA, squareBatchIFMA, addPointsIFMA, doubleAndAddIFMA,
-		func(*affineBatch) {}, newIdentityRow(1), loadBucketRowIFMA, accumulateTermsIFMA, hashBlocksIFMA,
+		func(*affineBatch) {}, func(*pointVector) {}, newIdentityRow(1), loadBucketRowIFMA, accumulateTermsIFMA, hashBlocksIFMA,
 	},
 	// The AVX2 format has float64 limbs from -2^50 to below 2^50 + 2^18, times 2^-51. Only a bucket's Z has integers, below 2^60.
 	AVX2: {
 		4, multiplyBatchAVX2, squareBatchAVX2, addPointsAVX2, doubleAndAddAVX2,
-		convertTermsAVX2, newIdentityRow(math.Float64bits(0x1p-51)), loadConvertedRowAVX2, accumulateTermsAVX2, hashBlocksAVX2,
+		convertTermsAVX2, convertBucketsAVX2, newIdentityRow(math.Float64bits(0x1p-51)), loadBucketRowAVX2, accumulateTermsAVX2, hashBlocksAVX2,
 	},
 }
 
 // newIdentityRow takes the limb 1 of Y-X and Y+X.
 func newIdentityRow(one uint64) *bucketRow {
 	return (*bucketRow)(slices.Repeat([]bucket{{{one, one, 1, 0}}}, laneCount))
-}
-
-func loadConvertedRowAVX2(out *pointVector, row *bucketRow) {
-	loadBucketRowAVX2(out, row)
-	convertBucketsAVX2(out)
 }
 
 // addBatchAVX2 sets out to a + b. Both instruction sets use it and the next four kernels.

@@ -203,6 +203,115 @@ func TestPointKernelsAtLimbBoundaries(t *testing.T) {
 	})
 }
 
+// drawTermLimbs is drawLimbs for the format of accumulateTerms, which it describes independently of the kernels.
+func drawTermLimbs(kernels *kernelSet, random *rand.Rand, isBucketZ bool) (words [limbCount]uint64, value *big.Int) {
+	value, words = new(big.Int), drawLimbs(random)
+	for index, word := range slices.Backward(words[:]) {
+		limb := int64(word)
+		if kernels == kernelSets[AVX2] && isBucketZ {
+			limb = min(limb<<9, 1<<60-1)
+			words[index] = uint64(limb)
+		} else if kernels == kernelSets[AVX2] {
+			limb -= 1 << 50
+			words[index] = math.Float64bits(float64(limb) * 0x1p-51)
+		}
+		value.Add(value.Lsh(value, limbBits), big.NewInt(limb))
+	}
+	return words, reduceModular(value)
+}
+
+// checkBucketFormat fails unless each limb of b is in the range that drawTermLimbs draws from.
+func checkBucketFormat(t *testing.T, kernels *kernelSet, b *bucket) {
+	for index := range 4 * limbCount {
+		word := b[index/4][index%4]
+		isValid := word < limbLimit
+		if limb := math.Float64frombits(word) * 0x1p51; kernels == kernelSets[AVX2] && index%4 == 2 {
+			isValid = word < 1<<60
+		} else if kernels == kernelSets[AVX2] {
+			isValid = limb == math.Trunc(limb) && limb >= -(1<<50) && limb < limbLimit-1<<50
+		}
+		if !isValid {
+			t.Fatalf("limb %d of coordinate %d is %#x", index/4, index%4, word)
+		}
+	}
+}
+
+func TestBucketKernelsAtLimbBoundaries(t *testing.T) {
+	runOnAllKernels(t, func(t *testing.T, kernels *kernelSet, random *rand.Rand) {
+		w, points, window := newTestWorkspace(kernels), new([2]affineBatch), &bytePlans[len(bytePlans)-1].windows[0]
+		for range 3000 {
+			var fields [4]*big.Int
+			for index, field := range []*fieldBatch{&points[0].yMinusX, &points[0].yPlusX, &points[0].twoDXY, &points[0].negativeTwoDXY} {
+				var words [limbCount]uint64
+				words, fields[index] = drawTermLimbs(kernels, random, false)
+				for limb, word := range words {
+					field[limb][0] = word
+				}
+			}
+			var digits [laneCount]uint16
+			var expected [laneCount][4]*big.Int
+			for lane := range digits {
+				var p [4]*big.Int
+				for coordinate := range p {
+					var words [limbCount]uint64
+					words, p[coordinate] = drawTermLimbs(kernels, random, coordinate == 2)
+					for limb, word := range words {
+						w.rows[1][lane][limb][coordinate] = word
+					}
+				}
+				sign := random.IntN(2)
+				digits[lane] = uint16(129 - 2*sign)
+				a, b := multiplyModular(p[0], fields[sign]), multiplyModular(p[1], fields[1-sign])
+				c, d := multiplyModular(p[3], fields[2+sign]), addModular(p[2], p[2])
+				expected[lane] = finishReference(subtractModular(b, a), subtractModular(d, c), addModular(d, c), addModular(b, a))
+			}
+			for lane := 0; lane < laneCount; lane += kernels.vectorLanes {
+				kernels.accumulateTerms(&w.rows[0][lane], window, &points[0], &digits[lane], 0, 1)
+			}
+			kernels.loadBucketRow(&w.running, &w.rows[1])
+			kernels.convertBuckets(&w.running)
+			for lane := range laneCount {
+				checkBucketFormat(t, kernels, &w.rows[1][lane])
+				expectPoint(t, readPoint(t, &w.running, lane), expected[lane])
+			}
+		}
+	})
+}
+
+// A converted term can serve as three coordinates of a bucket, so the two conversions must be inverses.
+func TestFormatConversionsKeepBoundaryValues(t *testing.T) {
+	runOnAllKernels(t, func(t *testing.T, kernels *kernelSet, random *rand.Rand) {
+		for range 1000 {
+			var original affineBatch
+			for index := range 4 * batchWidth {
+				for limb, word := range drawLimbs(random) {
+					[]*fieldBatch{&original.yMinusX, &original.yPlusX, &original.twoDXY, &original.negativeTwoDXY}[index%4][limb][index/4] = word
+				}
+			}
+			converted, first := original, laneCount*random.IntN(2)
+			kernels.convertTerms(&converted)
+			var row bucketRow
+			var z [laneCount]*big.Int
+			for lane := range row {
+				var words [limbCount]uint64
+				words, z[lane] = drawTermLimbs(kernels, random, true)
+				for limb, word := range words {
+					row[lane][limb] = [4]uint64{converted.yMinusX[limb][first+lane], converted.yPlusX[limb][first+lane], word, converted.negativeTwoDXY[limb][first+lane]}
+				}
+				checkBucketFormat(t, kernels, &row[lane])
+			}
+			var loaded pointVector
+			kernels.loadBucketRow(&loaded, &row)
+			kernels.convertBuckets(&loaded)
+			for lane := range row {
+				expectPoint(t, readPoint(t, &loaded, lane), [4]*big.Int{
+					readLane(t, &original.yMinusX, first+lane), readLane(t, &original.yPlusX, first+lane), z[lane], readLane(t, &original.negativeTwoDXY, first+lane),
+				})
+			}
+		}
+	})
+}
+
 func drawWords(random *rand.Rand, words []uint64) {
 	mode := random.IntN(4)
 	for index := range words {

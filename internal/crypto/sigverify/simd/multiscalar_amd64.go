@@ -135,9 +135,11 @@ func (m *multiscalar) sumWindow(sum *pointVector, window *window, ranges []termR
 		}
 	}
 	m.kernels.loadBucketRow(&m.running, &rows[len(rows)-1])
+	m.kernels.convertBuckets(&m.running)
 	*sum = m.running
 	for row := len(rows) - 2; row >= 1; row-- {
 		m.kernels.loadBucketRow(&m.addend, &rows[row])
+		m.kernels.convertBuckets(&m.addend)
 		m.kernels.addPoints(&m.running, &m.addend, curveTwoD)
 		m.kernels.addPoints(sum, &m.running, curveTwoD)
 	}

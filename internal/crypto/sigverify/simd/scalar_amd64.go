@@ -15,7 +15,7 @@ const (
 )
 
 // wideScalar is a little-endian sum of at most maxBatchSize products of a 122-bit
-// and a 512-bit integer, so it is below 2^648.
+// and a 512-bit integer, so it is below 2^649.
 type wideScalar [11]uint64
 
 var (
