@@ -18,7 +18,7 @@ const (
 	maxOmittedCount = maxForwardLimit + maxForwardLimit/2
 	// historyBlocks is the number of recent blocks that set the limits.
 	historyBlocks = 4
-	// A pool holds its share of the unexecuted payloads, up to maxPipelineDepth, and of waitingBlocks
+	// A pool holds its share of the most unexecuted payloads in its last blocks, up to maxPipelineDepth, and of waitingBlocks
 	// further blocks. If blocks are frequent, it holds what they have taken from it in minHoldTime.
 	maxPipelineDepth = 4
 	waitingBlocks    = 2
@@ -50,6 +50,9 @@ type congestion struct {
 	window         payloadWindow
 	// These describe the last executed blocks, oldest first. windowSizes has the window before each.
 	removedCounts, windowSizes [historyBlocks]int
+	// pipelineDepths has the most unexecuted payloads after each of the last executed blocks. The pipeline
+	// empties at the end of an era, and no result then prompts a client to refill the pool until it is full again.
+	pipelineDepths [2 * maxPipelineDepth]int
 	// blockInterval is the typical time between them.
 	blockInterval time.Duration
 	// updateLimits sets payloadLimit, in bytes, and the others in transfers. capacity does not apply to overdrafts.
@@ -72,6 +75,7 @@ func newCongestion(network *chain.Network) congestion {
 func (c *congestion) recordBlock(payloadSize, removedCount int, clock *blockClock) {
 	pushHistory(c.removedCounts[:], removedCount)
 	pushHistory(c.windowSizes[:], c.window.getSize())
+	pushHistory(c.pipelineDepths[:], 0)
 	c.blockInterval = clock.getInterval()
 	c.window.recordBlock(payloadSize, clock.intervals[historyBlocks-1])
 }
@@ -99,7 +103,9 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 	}
 	headroom := int(float64(blockCapacity) * free * free)
 
-	heldCount := share * (min(len(unexecuted), maxPipelineDepth) + waitingBlocks)
+	depth := &c.pipelineDepths[len(c.pipelineDepths)-1]
+	*depth = max(*depth, min(len(unexecuted), maxPipelineDepth))
+	heldCount := share * (slices.Max(c.pipelineDepths[:]) + waitingBlocks)
 	if c.isStreaming {
 		heldCount += share * streamedBlocks
 	}
