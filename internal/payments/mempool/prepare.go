@@ -6,8 +6,8 @@ const (
 	// Each preparation searches the unexecuted blocks and checks one batch of signatures. So it
 	// waits for minPreparedCount transfers, and for one in preparationsPerBlock of a recent block.
 	minPreparedCount, preparationsPerBlock = 64, 8
-	// A forwarder with over maxPreparedCount transfers is left to BuildPayload. Such batches come from
-	// few validators at about the same time, so a second reading would only delay the proposal.
+	// A forwarder with more than that part and maxPreparedCount is left to BuildPayload. Such batches come
+	// from few validators at about the same time, so a second reading would only delay the proposal.
 	maxPreparedCount = 512
 )
 
@@ -16,14 +16,14 @@ const (
 // for BuildPayload, whose selection does not change. Between two executed blocks it reads one batch
 // per forwarder with its top-ups, and about one full block at most.
 func (p *Pool) PreparePayload(unexecuted []application.Payload) {
-	blockCapacity := p.congestion.payloadLimit / typicalEntryBytes
-	if p.inbox.unpreparedCount < max(minPreparedCount, p.congestion.recentCount/preparationsPerBlock) || p.inbox.preparedCount >= blockCapacity {
+	blockCapacity, stepCount := p.congestion.payloadLimit/typicalEntryBytes, p.congestion.recentCount/preparationsPerBlock
+	if p.inbox.unpreparedCount < max(minPreparedCount, stepCount) || p.inbox.preparedCount >= blockCapacity {
 		return
 	}
 	var sources []*source
 	for peer := range p.inbox.forwarders {
 		prepared := &p.inbox.forwarders[peer]
-		if prepared.transferCount <= maxPreparedCount && prepared.preparedPartCount < len(prepared.parts) && (prepared.preparedPartCount != 0 || !prepared.wasPrepared) {
+		if prepared.transferCount <= max(maxPreparedCount, stepCount) && prepared.preparedPartCount < len(prepared.parts) && (prepared.preparedPartCount != 0 || !prepared.wasPrepared) {
 			prepared.isVerified = append(prepared.isVerified, make([]bool, prepared.transferCount-len(prepared.isVerified))...)
 			sources = append(sources, p.inbox.newSource(peer, prepared.preparedPartCount))
 			prepared.preparedPartCount, prepared.wasPrepared = len(prepared.parts), true
