@@ -85,7 +85,12 @@ func (r *Replica) isAvailable(stored *part) bool {
 	return 2*weight > r.validators.TotalWeight
 }
 
-// buildWithParts returns the payload for request: the valid and available parts that fit, oldest first, and a remainder from the pool.
+// isPartUsable keeps a disseminator from filling the blocks of other leaders without fees. stored would follow citedParts.
+func (r *Replica) isPartUsable(stored *part, request *consensus.BuildRequest, citedParts []application.Payload) bool {
+	return stored.sender == r.self || r.config.Application.IsPartUsable(stored.payload, append(r.listEffectivePayloads(request.Parent), citedParts...))
+}
+
+// buildWithParts returns the payload for request: the valid, available and usable parts that fit, oldest first, and a remainder from the pool.
 func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) application.Payload {
 	state := &r.streaming
 	state.partHashes, state.remainder = nil, nil
@@ -101,7 +106,7 @@ func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) 
 			payload, err := r.config.Application.ValidatePayload(stored.encoded)
 			r.completePartCheck(stored, payload, err)
 		}
-		if stored.payload != nil {
+		if stored.payload != nil && r.isPartUsable(stored, request, payloads) {
 			payloads, state.partHashes, maxBytes = append(payloads, stored.payload), append(state.partHashes, stored.hash), maxBytes-size
 			stored.citedRound = request.Round
 		}

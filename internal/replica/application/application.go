@@ -181,6 +181,9 @@ type Pool interface {
 	// PreparePayload does a part of the next BuildPayload's work while the leader waits for units.
 	// It returns quickly if few entries are new.
 	PreparePayload(unexecuted []Payload)
+	// IsPartUsable reports whether a sufficient fraction of the entries of part would pay a fee after unexecuted.
+	// It may check only a random sample.
+	IsPartUsable(part Payload, unexecuted []Payload) bool
 	// BuildPayload returns a valid payload of at most maxBytes from the accepted and forwarded
 	// entries, and the peers whose batches had invalid signatures.
 	BuildPayload(unexecuted []Payload, maxBytes int) (payload Payload, invalidForwarders []transport.PeerID)

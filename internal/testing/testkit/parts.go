@@ -3,6 +3,7 @@ package testkit
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -35,6 +36,13 @@ func (a *Application) GetPayloadWindow() int { return int(a.network.Parameters.M
 
 func (a *Application) listUnheld() []string {
 	return slices.DeleteFunc(slices.Clone(a.accepted), func(entry string) bool { return a.holds.turns[trimPadding(entry)] != 0 })
+}
+
+// IsPartUsable implements application.Pool. A quarter of the entries must be new.
+func (a *Application) IsPartUsable(part application.Payload, unexecuted []application.Payload) bool {
+	entries := part.(*Payload).Entries
+	selected := a.selectEntries(slices.DeleteFunc(slices.Clone(entries), a.IsExecuted), unexecuted, math.MaxInt)
+	return 4*len(selected.Entries) >= len(entries)
 }
 
 // ValidatePart implements application.Executor.
