@@ -108,7 +108,9 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, redundancy
 		}
 	}
 	relays = r.relayScores.RemoveWorst(relays)
-	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), r.config.UplinkBytesPerSecond, redundancy, r.distances.path)
+	path := r.distances.path
+	path.HasPackedGroups = r.core.GetDAG().Start.Rules >= chain.RulesVersion3
+	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), r.config.UplinkBytesPerSecond, redundancy, path)
 	if !isCoded {
 		for _, peer := range peers {
 			r.sendEncoded(peer, encoded)
@@ -122,6 +124,9 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, redundancy
 	r.random.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] })
 	relays = relays[:shape.CountRelays()]
 	groups := r.distances.topology.AssignReceivers(r.self, relays, shape, r.random)
+	if path.HasPackedGroups {
+		groups = broadcast.PackGroups(groups, shape.GroupCount)
+	}
 	shards, err := broadcast.Encode(r.config.Network, r.signing.GetIdentitySigner(), key, encoded,
 		shape.DataShards, shape.TotalShards, relays, wire.KindShard, groups...)
 	if err != nil {

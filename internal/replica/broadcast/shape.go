@@ -14,7 +14,7 @@ const (
 	// handles at once. A larger shard takes several segments and their acknowledgment, so it counts as two messages.
 	maxDatagramBodyBytes = 56 << 10
 	// More than maxDatagramCount data shards would leave few groups, and each relay a long burst without congestion control.
-	maxDatagramCount = 16
+	maxDatagramCount = 27
 	// relayLossRate is the share of withholding relays for which a shape is chosen.
 	relayLossRate = 0.135
 	// maxObservedFailureRate applies to Redundancy.ObservedLossRate.
@@ -36,8 +36,9 @@ type Shape struct{ DataShards, TotalShards, GroupCount int }
 func (s Shape) CountRelays() int { return s.TotalShards * s.GroupCount }
 
 // computeAssignedShardSize returns the size of a shard of size bytes, with the groups of Topology.AssignReceivers.
-func (s Shape) computeAssignedShardSize(size, validatorCount int) int {
-	return getBodyOffset(s.TotalShards, s.CountRelays()) + s.TotalShards*validatorCount + getBodySize(size, s.DataShards)
+func (s Shape) computeAssignedShardSize(size, validatorCount int, isPacked bool) int {
+	groupBytes := countGroupBytes(s.TotalShards*validatorCount, countGroupBits(s.GroupCount, isPacked))
+	return getBodyOffset(s.TotalShards, s.CountRelays()) + groupBytes + getBodySize(size, s.DataShards)
 }
 
 // Path describes the usual connection between distant validators. It is zero for near ones.
@@ -46,6 +47,8 @@ type Path struct {
 	// InitialWindowBytes is what a connection sends without waiting for an acknowledgment. A leader and
 	// its relays use each connection rarely, so its window never stays larger (journal/decisions/distance.md).
 	InitialWindowBytes int
+	// HasPackedGroups is set if the leader applies PackGroups.
+	HasPackedGroups bool
 }
 
 // CountExtraRoundTrips returns the round trips that slow start adds to a message of size bytes.
@@ -58,7 +61,7 @@ func CountExtraRoundTrips(size, initialWindowBytes int) int {
 
 // estimateDelay returns the time that slow start and detours add to a broadcast of size bytes.
 func (p Path) estimateDelay(shape Shape, size, validatorCount int) time.Duration {
-	shardSize := shape.computeAssignedShardSize(size, validatorCount)
+	shardSize := shape.computeAssignedShardSize(size, validatorCount, p.HasPackedGroups)
 	detour := p.RoundTrip * detourPercent / 100 / time.Duration(shape.GroupCount)
 	return p.RoundTrip*time.Duration(CountExtraRoundTrips(shardSize, p.InitialWindowBytes)) + detour
 }

@@ -56,7 +56,7 @@ func TestShardsForDistantValidatorsFitTheInitialWindow(t *testing.T) {
 	for _, windowBytes := range []int{10 * 1448, 56 << 10} {
 		path := Path{RoundTrip: 150 * time.Millisecond, InitialWindowBytes: windowBytes}
 		shape, _ := ChooseShape(size, validatorCount-1, 200, 60<<20, Redundancy{MaxFailureRate: 0.02}, path)
-		if shardSize := shape.computeAssignedShardSize(size, validatorCount); shardSize > windowBytes || shape.GroupCount < 5 {
+		if shardSize := shape.computeAssignedShardSize(size, validatorCount, false); shardSize > windowBytes || shape.GroupCount < 5 {
 			t.Errorf("%+v has shards of %d bytes, expected at most %d and at least 5 groups", shape, shardSize, windowBytes)
 		}
 	}
@@ -76,6 +76,20 @@ func TestSpareShardsFollowTheObservedLossRateUpToALimit(t *testing.T) {
 		redundancy := Redundancy{MaxFailureRate: 0.35, MinSpareShards: 1, ObservedLossRate: lossRate}
 		if count := redundancy.countSpareShards(totalShards); count != expectedCount {
 			t.Errorf("%d of %d shards are spare at a loss rate of %g, expected %d", count, totalShards, lossRate, expectedCount)
+		}
+	}
+}
+
+func TestShardsOfAFullBlockFitInDatagramsWithLittleOverhead(t *testing.T) {
+	const validatorCount, maxExpansion = 300, 1.27
+	for _, path := range []Path{{}, {RoundTrip: 20 * time.Millisecond, InitialWindowBytes: 56 << 10, HasPackedGroups: true}} {
+		for size := 300 << 10; size <= 1400<<10; size += 50 << 10 {
+			shape, _ := ChooseShape(size, 280, 150, 60<<20, Redundancy{MaxFailureRate: 0.35, MinSpareShards: 1}, path)
+			expansion := float64(shape.TotalShards*shape.computeAssignedShardSize(size, validatorCount, true)) / float64(size)
+			if getBodySize(size, shape.DataShards) > maxDatagramBodyBytes+1 || expansion > maxExpansion {
+				t.Errorf("%+v: %d bytes have the shape %+v with %.2f times the bytes, expected shards of at most %d bytes and %.2f times",
+					path, size, shape, expansion, maxDatagramBodyBytes, maxExpansion)
+			}
 		}
 	}
 }

@@ -11,6 +11,7 @@
 //	  data shard count (1) shard count n (1) group count g (1)
 //	  relays, by group and then by shard index (2gn)
 //	  only in version 3: the group of each receiver, by shard index and then by validator
+//	  only in version 4: the same in ceil(log2 g) bits each, lowest bit first
 //	  Merkle root (32)
 //	leader's signature over the chain id and the header (64)
 //	index (1)
@@ -43,8 +44,10 @@ const (
 	witnessFlag, partFlag = 1 << 15, 1 << 14
 
 	// A header of assignedFormatVersion has the receivers' groups, and one of formatVersion has none.
+	// packedFormatVersion has the result of PackGroups instead.
 	formatVersion         = 2
 	assignedFormatVersion = 3
+	packedFormatVersion   = 4
 	hashSize              = len(chain.Hash{})
 )
 
@@ -85,6 +88,8 @@ type Shard struct {
 	headerHash chain.Hash
 	// encodedRelays and receiverGroups are within header. The latter is empty if the leader assigned none.
 	encodedRelays, receiverGroups []byte
+	// receiverGroups has validatorCount groups of groupBits bits for each shard index.
+	validatorCount, groupBits int
 }
 
 func (s *Shard) getGroupRelay(index, group int) chain.ValidatorIndex {
@@ -120,7 +125,7 @@ func (s *Shard) GetRelay(index int, receiver chain.ValidatorIndex) chain.Validat
 func (s *Shard) getGroup(index int, receiver chain.ValidatorIndex) int {
 	group := int(receiver) + index*(int(receiver)/s.GroupCount)
 	if len(s.receiverGroups) != 0 {
-		group = int(s.receiverGroups[index*len(s.receiverGroups)/s.TotalShards+int(receiver)])
+		group = readGroup(s.receiverGroups, index*s.validatorCount+int(receiver), s.groupBits)
 	}
 	return group % s.GroupCount
 }
@@ -128,7 +133,7 @@ func (s *Shard) getGroup(index int, receiver chain.ValidatorIndex) int {
 // Encode returns totalShards messages that start with kind. Any dataShards of them
 // yield data. relays holds totalShards relays for each group: relays[i] forwards
 // message i%totalShards to group i/totalShards. Only the leader may appear in
-// relays more than once. receiverGroups is empty or comes from Topology.AssignReceivers.
+// relays more than once. receiverGroups is empty or comes from Topology.AssignReceivers or PackGroups.
 func Encode(network *chain.Network, signer chain.Signer, key Key, data []byte, dataShards, totalShards int,
 	relays []chain.ValidatorIndex, kind byte, receiverGroups ...byte) ([][]byte, error) {
 	return BuildShards(network, signer, key, len(data), dataShards, totalShards, relays, kind,
@@ -161,6 +166,9 @@ func BuildShards(network *chain.Network, signer chain.Signer, key Key, dataLengt
 	}
 	tree := buildTree(leaves[:totalShards])
 	header := appendHeader(nil, kind, key, dataLength, dataShards, totalShards, relays, tree.getRoot(), receiverGroups...)
+	if len(receiverGroups) != 0 && len(receiverGroups) < totalShards*network.Validators.Len() {
+		header[1] = packedFormatVersion
+	}
 	signature := signer.Sign(buildSigningMessage(network, header))
 	for index, message := range messages {
 		prefix := append(append(message[:0], header...), signature[:]...)
@@ -181,8 +189,8 @@ func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	reader := codec.NewReader(message)
 	reader.ReadUint8() // The caller dispatches on the kind.
 	version := reader.ReadUint8()
-	if version != formatVersion && version != assignedFormatVersion {
-		reader.Failf("version %d, expected %d or %d", version, formatVersion, assignedFormatVersion)
+	if version < formatVersion || version > packedFormatVersion {
+		reader.Failf("version %d, expected %d to %d", version, formatVersion, packedFormatVersion)
 	}
 	era, round, leader := chain.Era(reader.ReadUint64()), chain.Round(reader.ReadUint32()), reader.ReadUint16()
 	shard := &Shard{Key: Key{era, round, chain.ValidatorIndex(leader &^ (witnessFlag | partFlag)), leader&witnessFlag != 0, leader&partFlag != 0}}
@@ -198,8 +206,9 @@ func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	for encoded := range slices.Chunk(shard.encodedRelays, 2) {
 		relays = append(relays, chain.ValidatorIndex(binary.BigEndian.Uint16(encoded)))
 	}
-	if version == assignedFormatVersion {
-		shard.receiverGroups = reader.ReadBytes(shard.TotalShards * network.Validators.Len())
+	if version != formatVersion {
+		shard.validatorCount, shard.groupBits = network.Validators.Len(), countGroupBits(shard.GroupCount, version == packedFormatVersion)
+		shard.receiverGroups = reader.ReadBytes(countGroupBytes(shard.TotalShards*shard.validatorCount, shard.groupBits))
 	}
 	shard.Root = chain.ReadHash(reader)
 	shard.header = message[:len(message)-reader.Len()]

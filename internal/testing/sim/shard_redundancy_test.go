@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/replica/broadcast"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -73,6 +74,29 @@ func TestLostDatagramsLeaveShortGapsWithASmallMargin(t *testing.T) {
 		if result.Violation != nil || lostCount < 20 || result.LongestGap > maxGap {
 			t.Errorf("one in %d: violation %v, and the longest gap is %s with %d lost datagrams, expected at most %s with at least 20",
 				lossInterval, result.Violation, result.LongestGap, lostCount, maxGap)
+		}
+	}
+}
+
+// A node without rules version 3 disconnects the sender of a shard with packed groups.
+func TestShardsHavePackedGroupsOnlyFromRulesVersion3(t *testing.T) {
+	t.Parallel()
+	const validatorCount, rate, duration = 20, 8000, time.Second
+	for rules, expectedVersion := range map[chain.RulesVersion]byte{chain.RulesVersion2: 3, chain.RulesVersion3: 4} {
+		builder := newScenarioBuilder(1, validatorCount, duration)
+		builder.assignSites([][]int{{}, {70}})
+		builder.Parameters.Rules, builder.AnnouncedRules = rules, rules
+		var highestVersion byte
+		builder.script = func(r *run) {
+			r.dropsMessage = func(_, _ *node, message []byte) bool {
+				if message[0] == wire.KindShard {
+					highestVersion = max(highestVersion, message[1])
+				}
+				return false
+			}
+		}
+		if result := MeasureLatency(builder.Scenario, rate, duration, Options{}); result.Violation != nil || highestVersion != expectedVersion {
+			t.Errorf("rules version %d: violation %v and shards up to version %d, expected version %d", rules, result.Violation, highestVersion, expectedVersion)
 		}
 	}
 }
