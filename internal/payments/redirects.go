@@ -13,12 +13,14 @@ import (
 const (
 	// A lag above maxToleratedLag delays a transfer by more than a retry at another node does.
 	maxToleratedLag = 350 * time.Millisecond
-	// A larger lag causes redirects for twice its time, up to maxRedirectDuration, because it usually recurs.
-	maxRedirectDuration = 2 * time.Second
+	// A larger lag causes redirects for redirectFactor times as long, up to maxRedirectDuration.
+	// It usually recurs, and a validator that cannot follow the rounds measures none.
+	redirectFactor, maxRedirectDuration = 4, 5 * time.Second
 	// In a network with fewer than minRedirectValidators, a lagging validator soon proposes its transfers itself.
 	minRedirectValidators = 16
-	// A client has returnTimeout to resend a redirected transfer. It then gets no redirect for exemptionDuration.
-	returnTimeout, exemptionDuration = 4 * time.Second, 30 * time.Second
+	// A client has returnTimeout to resend a redirected transfer. It then gets no redirect for exemptionDuration,
+	// or for firstExemptionDuration unless it has also resent the one before: a random choice of nodes sometimes repeats one.
+	returnTimeout, firstExemptionDuration, exemptionDuration = 4 * time.Second, time.Second, 30 * time.Second
 	// redirectBucketCount bounds the memory for clients. The clients of one bucket share their state.
 	redirectBucketCount = 256
 )
@@ -36,15 +38,17 @@ type redirector struct {
 }
 
 type redirectedClient struct {
-	// signature belongs to one redirected transfer. Another may replace it from replaceAt on.
+	// signature belongs to one redirected transfer while isAwaited is set. Another may replace it from replaceAt on.
 	signature              chain.Signature
 	replaceAt, exemptUntil time.Duration
+	// hasReturned is set if the client has resent the transfer before that one.
+	isAwaited, hasReturned bool
 }
 
 // RecordLag takes each result of replica.Replica.EstimateLag. Only one goroutine may call it.
 func (s *Service) RecordLag(lag time.Duration) {
 	if state := &s.redirects; lag > maxToleratedLag && s.config.Network.GetLatest().Validators.Len() >= minRedirectValidators {
-		state.redirectUntil.Store(max(state.redirectUntil.Load(), int64(time.Since(state.startTime)+min(2*lag, maxRedirectDuration))))
+		state.redirectUntil.Store(max(state.redirectUntil.Load(), int64(time.Since(state.startTime)+min(redirectFactor*lag, maxRedirectDuration))))
 	}
 }
 
@@ -57,8 +61,12 @@ func (r *redirector) isRedirected(clientHash uint64, transfers []transfer.Transf
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	client := &r.clients[clientHash%redirectBucketCount]
-	if slices.ContainsFunc(transfers, func(offered transfer.Transfer) bool { return offered.Signature == client.signature }) {
-		*client = redirectedClient{exemptUntil: now + exemptionDuration}
+	if client.isAwaited && slices.ContainsFunc(transfers, func(offered transfer.Transfer) bool { return offered.Signature == client.signature }) {
+		duration := firstExemptionDuration
+		if client.hasReturned {
+			duration = exemptionDuration
+		}
+		*client = redirectedClient{exemptUntil: now + duration, hasReturned: true}
 	}
 	return now >= client.exemptUntil
 }
@@ -68,6 +76,7 @@ func (r *redirector) recordRedirect(clientHash uint64, refused *transfer.Transfe
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if client, now := &r.clients[clientHash%redirectBucketCount], time.Since(r.startTime); now >= client.replaceAt {
-		client.signature, client.replaceAt = refused.Signature, now+returnTimeout
+		client.hasReturned = client.hasReturned && !client.isAwaited
+		client.signature, client.replaceAt, client.isAwaited = refused.Signature, now+returnTimeout, true
 	}
 }

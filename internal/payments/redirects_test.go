@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,7 +60,7 @@ func TestLaggingValidatorRefusesOnlyNewTransfers(t *testing.T) {
 func TestLaggingValidatorServesAClientWithoutAnotherNode(t *testing.T) {
 	for _, retryDelay := range []time.Duration{0, retryDelay, 2 * returnTimeout} {
 		runRedirectingNode(t, minRedirectValidators, func(_ *testing.T, node *testNode) {
-			transfers := pooltest.NewSequence(1, 0, 6)
+			transfers := pooltest.NewSequence(1, 0, 7)
 			node.RecordLag(time.Second)
 			node.expectAdmission(false, 1, transfers[0])
 			node.expectAdmission(false, 1, transfers[1])
@@ -70,12 +71,29 @@ func TestLaggingValidatorServesAClientWithoutAnotherNode(t *testing.T) {
 			}
 			node.expectAdmission(false, 2, transfers[3])
 
-			time.Sleep(exemptionDuration)
-			node.RecordLag(time.Second)
+			time.Sleep(firstExemptionDuration)
 			node.expectAdmission(false, 1, transfers[4])
 			node.expectAdmission(true, 1, transfers[4])
+			time.Sleep(exemptionDuration - time.Second)
+			node.RecordLag(time.Second)
+			node.expectAdmission(true, 1, transfers[5])
+			time.Sleep(time.Second)
+			node.expectAdmission(false, 1, transfers[6])
 		})
 	}
+}
+
+func TestOccasionalResendAtALaggingValidatorExemptsAClientBriefly(t *testing.T) {
+	runRedirectingNode(t, minRedirectValidators, func(_ *testing.T, node *testNode) {
+		for transfers := range slices.Chunk(pooltest.NewSequence(1, 0, 6), 2) {
+			node.RecordLag(time.Second)
+			node.expectAdmission(false, 1, transfers[0])
+			node.expectAdmission(true, 1, transfers[0])
+			time.Sleep(firstExemptionDuration)
+			node.expectAdmission(false, 1, transfers[1])
+			time.Sleep(returnTimeout)
+		}
+	})
 }
 
 func TestValidatorOfASmallNetworkRefusesNothingForItsLag(t *testing.T) {
