@@ -16,6 +16,8 @@ type attestationTally struct {
 	first   *dag.Unit
 	headers []*chain.Header
 	weight  chain.Weight
+	// lateHeaders are those of further confirmations that are not in the DAG. The log cannot name them, so only early proofs have them.
+	lateHeaders []*chain.Header
 	// reportedCounts has, by claim, the number of headers when its proof was last built.
 	reportedCounts [chain.MaxLevelCount]int
 	// examinedCounts is the same for buildEarlyProofs.
@@ -85,11 +87,26 @@ func (c *Core) countAttestation(unit *dag.Unit) {
 	isListed := counted.weight != 0 && c.validators.IsQuorum(counted.weight+proposerWeight)
 	counted.headers = append(counted.headers, &unit.Header)
 	counted.weight += c.validators.Weights[unit.Creator]
+	counted.lateHeaders = slices.DeleteFunc(counted.lateHeaders, func(late *chain.Header) bool { return late.Creator == unit.Creator })
 	if !isListed && c.validators.IsQuorum(counted.weight+proposerWeight) {
 		c.quorumTallies = append(c.quorumTallies, counted)
 		if attestation, err := chain.DecodeAttestation(counted.first.Attestation, c.validators); err == nil {
 			counted.attestation = attestation
 		}
+	}
+}
+
+// countLateConfirmation takes an unsolicited unit that stays out of the DAG. If it has only missed this node's
+// proposal, its header can complete an early proof a round before the next bundle does (journal/decisions/late-confirmations.md).
+func (c *Core) countLateConfirmation(header *chain.Header) {
+	counted, previous := c.attestationTallies[header.Body.PanoramaHash], c.graph.GetLatest(header.Creator)
+	if counted == nil || counted.first.Body.Hash != header.Body.Hash || previous == nil {
+		return
+	}
+	// A creator with a unit of this round in the DAG is counted already, or is the proposer.
+	extendsChain := header.Previous == previous.ID && header.Sequence == previous.Sequence+1 && header.Body.Round > previous.Body.Round
+	if extendsChain && !slices.ContainsFunc(counted.lateHeaders, func(late *chain.Header) bool { return late.Creator == header.Creator }) {
+		counted.lateHeaders = append(counted.lateHeaders, new(*header))
 	}
 }
 
@@ -157,20 +174,24 @@ func (c *Core) buildSummitProofs() {
 // buildEarlyProofs runs before an Advance signs anything, so every own unit in its proofs is synced.
 func (c *Core) buildEarlyProofs() {
 	for _, counted := range c.quorumTallies {
+		headerCount := len(counted.headers) + len(counted.lateHeaders)
 		// Claims descend in height.
 		for index := min(len(counted.attestation), chain.MaxLevelCount) - 1; index >= 0 && c.haltReason == ""; index-- {
-			if counted.examinedCounts[index] == len(counted.headers) {
+			if counted.examinedCounts[index] == headerCount {
 				continue
 			}
 			block := c.findAttestedBlock(&counted.attestation[index])
 			if block == nil {
 				continue
 			}
-			counted.examinedCounts[index] = len(counted.headers)
+			counted.examinedCounts[index] = headerCount
 			if block.Height <= max(c.earlyProofHeight, c.lastCommit.Height) {
 				continue
 			}
 			proof := c.newSummitProof(counted, block)
+			if len(counted.lateHeaders) != 0 {
+				proof.Confirmations = slices.Concat(counted.headers, counted.lateHeaders)
+			}
 			if threshold := proof.GetThreshold(c.validators); threshold >= chain.NetworkThreshold && threshold > c.getUnsafeThreshold() {
 				c.output.EarlyProofs, c.earlyProofHeight = append(c.output.EarlyProofs, detachProof(proof)), block.Height
 			}

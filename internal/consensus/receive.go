@@ -103,6 +103,7 @@ func (c *Core) receiveUnit(pending admission.Pending, grant *admission.Grant, or
 	}
 	if pending.IsDeferred {
 		c.recordEarlyUnit(header)
+		c.countLateConfirmation(header)
 	}
 	if mayWait {
 		stored := pending

@@ -41,6 +41,11 @@ func (r *run) computeJustifiedThreshold(graph *dag.DAG, proof *chain.SummitProof
 	for _, header := range append([]*chain.Header{proof.Proposal}, proof.Confirmations...) {
 		unit := graph.FindUnit(header.Creator, header.Sequence, header.ID)
 		seesProposal := unit != nil && (unit == proposal || unit.Proposal == proposal)
+		if vote := graph.FindBlock(header.Body.Vote); unit == nil && vote != nil && vote.Supports(block) {
+			// A confirmation that has missed the bundle is not in the DAG, but its previous unit is.
+			unit = graph.FindUnit(header.Creator, header.Sequence-1, header.Previous)
+			seesProposal = header.Body.PanoramaHash == chain.HashConfirmation(proposal.ID, proof.Attestation.Append(nil))
+		}
 		for unit != nil && unit != entries[header.Creator] && unit.Vote.Supports(block) {
 			unit = unit.PreviousUnit
 		}
