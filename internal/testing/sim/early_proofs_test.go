@@ -62,3 +62,35 @@ func TestBlockOfAnUnloggedProofSurvivesAPowerLossOfEveryNode(t *testing.T) {
 		}
 	}
 }
+
+func TestCollectorCompletesAProofWithConfirmationsThatMissItsProposal(t *testing.T) {
+	t.Parallel()
+	// One summit level needs 11 of 13 validators, so the leader's wait ends without it while three have a delay of most of a round.
+	scenario := newLongEraScenario(13)
+	scenario.Parameters.EraRounds = 100
+	lateCount := 0
+	scenario.script = func(r *run) {
+		for index := range 16 {
+			latency := [...]time.Duration{70 * time.Millisecond, 2 * time.Millisecond}[index%2]
+			r.runAt(secondEraTime+time.Duration(index+1)*330*time.Millisecond, func() {
+				for _, delayed := range r.nodes[:3] {
+					delayed.spec.Latency = latency
+				}
+			})
+		}
+		r.observeEarlyProof = func(releaser *node, proof *chain.SummitProof, isCollected bool) {
+			graph := releaser.replica.GetCore().GetDAG()
+			isOutsideDAG := func(header *chain.Header) bool {
+				return graph.FindUnit(header.Creator, header.Sequence, header.ID) == nil
+			}
+			if isCollected && slices.ContainsFunc(proof.Confirmations, isOutsideDAG) {
+				lateCount++
+			}
+		}
+	}
+	scenario.MinDuration = 6 * time.Second
+	runChecked(t, scenario.moveToSecondEra())
+	if lateCount < 3 {
+		t.Errorf("%d collected proofs have a confirmation that missed the collector's proposal, expected at least 3", lateCount)
+	}
+}
