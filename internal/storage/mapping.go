@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,13 +24,22 @@ type Mapping interface {
 	// KeepCached counts as a use of the cached pages of a range, and reads no other. Linux ignores the accesses through
 	// a Mapping, and so evicts its pages in the order in which it read them.
 	KeepCached(offset, length int)
+	// RequestMissing is StartRead for the pages of a range that are not cached, and returns their size.
+	RequestMissing(offset, length int) int
 	// Preload reads a range into the page cache and waits for it.
 	Preload(offset, length int)
 	// Close invalidates every slice that GetBytes returned.
 	Close()
 }
 
-type osMapping []byte
+// HugePageSize is the size of an aligned part of a file that Linux can cache and map as one page.
+const HugePageSize = 2 << 20
+
+type osMapping struct {
+	content []byte
+	// descriptor is that of the file if it can have a huge page, and otherwise -1.
+	descriptor int
+}
 
 func (f osFile) Map(capacity int) (Mapping, error) {
 	mapped, err := unix.Mmap(int(f.Fd()), 0, capacity, unix.PROT_READ, unix.MAP_SHARED)
@@ -38,17 +49,24 @@ func (f osFile) Map(capacity int) (Mapping, error) {
 	// By default a page fault reads up to megabytes around the page, which makes a file that is
 	// larger than the memory unusable.
 	_ = unix.Madvise(mapped, unix.MADV_RANDOM)
-	return osMapping(mapped), nil
+	mapping := osMapping{content: mapped, descriptor: -1}
+	if capacity >= HugePageSize {
+		// A failure changes only the speed.
+		if descriptor, err := unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			mapping.descriptor = descriptor
+		}
+	}
+	return mapping, nil
 }
 
-func (m osMapping) GetBytes(length int) []byte { return m[:length:length] }
+func (m osMapping) GetBytes(length int) []byte { return m.content[:length:length] }
 
 func (m osMapping) StartRead(offset, length int) {
 	// Linux limits one call to the device's readahead or request size.
 	const stepSize = 128 << 10
 	end := offset + length
 	for start := offset - offset%os.Getpagesize(); start < end; start += stepSize {
-		_ = unix.Madvise(m[start:min(start+stepSize, end)], unix.MADV_WILLNEED)
+		_ = unix.Madvise(m.content[start:min(start+stepSize, end)], unix.MADV_WILLNEED)
 	}
 }
 
@@ -60,40 +78,71 @@ func (m osMapping) IsCached(offset int) bool {
 // readPageStatuses fills statuses for the pages from the offset start on, and reports whether that succeeded.
 func (m osMapping) readPageStatuses(start int, statuses []byte) bool {
 	size := uintptr(len(statuses) * os.Getpagesize())
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&m[start])), size, uintptr(unsafe.Pointer(&statuses[0])))
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&m.content[start])), size, uintptr(unsafe.Pointer(&statuses[0])))
 	return errno == 0
 }
 
 // isPageCached reads the only bit of a status that has a portable meaning.
 func isPageCached(status byte) bool { return status&1 != 0 }
 
-func (m osMapping) KeepCached(offset, length int) {
+// visitRuns calls visit with the bounds of each longest run of pages in a range that are all cached, or all not.
+func (m osMapping) visitRuns(offset, length int, visit func(start, end int, isCached bool)) {
 	pageSize := os.Getpagesize()
 	start, end := offset-offset%pageSize, offset+length
-	statuses := make([]byte, (end-start+pageSize-1)/pageSize)
+	var buffer [HugePageSize / 4096]byte
+	pageCount := (end - start + pageSize - 1) / pageSize
+	statuses := slices.Grow(buffer[:0], pageCount)[:pageCount]
 	if length == 0 || !m.readPageStatuses(start, statuses) {
 		return
 	}
-	runStart := 0
-	for page := range len(statuses) + 1 {
-		if page < len(statuses) && isPageCached(statuses[page]) {
-			continue
+	for len(statuses) > 0 {
+		count, isCached := 1, isPageCached(statuses[0])
+		if bytes.Count(statuses, statuses[:1]) == len(statuses) {
+			count = len(statuses)
 		}
-		if runStart < page {
-			accessPages(m[start+runStart*pageSize : min(start+page*pageSize, end)])
+		for count < len(statuses) && isPageCached(statuses[count]) == isCached {
+			count++
 		}
-		runStart = page + 1
+		visit(start, min(start+count*pageSize, end), isCached)
+		start, statuses = start+count*pageSize, statuses[count:]
 	}
+}
+
+func (m osMapping) KeepCached(offset, length int) {
+	m.visitRuns(offset, length, func(start, end int, isCached bool) {
+		if !isCached {
+			return
+		}
+		accessPages(m.content[start:end])
+		// That access does not count for a huge page, but a read does.
+		for page := (start + HugePageSize - 1) / HugePageSize * HugePageSize; page+HugePageSize <= end && m.descriptor >= 0; page += HugePageSize {
+			var first [1]byte
+			_, _ = unix.Pread(m.descriptor, first[:], int64(page))
+		}
+	})
+}
+
+func (m osMapping) RequestMissing(offset, length int) (size int) {
+	m.visitRuns(offset, length, func(start, end int, isCached bool) {
+		if !isCached {
+			m.StartRead(start, end-start)
+			size += end - start
+		}
+	})
+	return size
 }
 
 func (m osMapping) Preload(offset, length int) {
 	m.StartRead(offset, length)
-	accessPages(m[offset-offset%os.Getpagesize() : offset+length])
+	accessPages(m.content[offset-offset%os.Getpagesize() : offset+length])
 }
 
 // Close panics on an error, because munmap fails only for a range that is not a mapping.
 func (m osMapping) Close() {
-	if err := unix.Munmap(m); err != nil {
-		panic(fmt.Sprintf("unmap %d bytes: %v", len(m), err))
+	if err := unix.Munmap(m.content); err != nil {
+		panic(fmt.Sprintf("unmap %d bytes: %v", len(m.content), err))
+	}
+	if m.descriptor >= 0 {
+		_ = unix.Close(m.descriptor) // Nothing was written.
 	}
 }

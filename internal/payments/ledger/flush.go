@@ -45,8 +45,11 @@ type flush struct {
 const (
 	// maxPendingFlushes bounds the frozen overlays. Execute waits rather than exceed it.
 	maxPendingFlushes = 2
-	// urgentFillPercent is the fill of the active overlay by which earlier flushes should be complete.
-	urgentFillPercent = 75
+	// urgentFillPercent is the fill of the active overlay by which earlier flushes should be complete. Until then a
+	// start replays both overlays, and a read searches both.
+	urgentFillPercent = 35
+	// urgentSnapshotFillPercent applies to the flush of a snapshot, which has more work.
+	urgentSnapshotFillPercent = 75
 )
 
 func (f *flush) getHeight() chain.Height { return f.manifest.commit.Height }
@@ -62,9 +65,13 @@ func (l *Ledger) scheduleFlushes() error {
 	active, height := l.table.getActiveOverlay(), l.table.height
 	l.tableLock.RUnlock()
 	fillPercent := active.getFillPercent(&l.limits)
-	progress := fullProgress * fillPercent / urgentFillPercent
+	progress := 0
 	for _, f := range slices.Backward(l.flushes) {
-		progress = max(progress, fullProgress*int(height-f.getHeight())/f.blockCount)
+		dueFillPercent := urgentFillPercent
+		if l.store.catalog.isSnapshotHeight(f.getHeight()) {
+			dueFillPercent = urgentSnapshotFillPercent
+		}
+		progress = max(progress, fullProgress*fillPercent/dueFillPercent, fullProgress*int(height-f.getHeight())/f.blockCount)
 		f.pacer.raiseProgress(progress)
 		// An earlier flush must leave most of the time of a later one to it.
 		progress *= 4

@@ -64,6 +64,9 @@ func (s *store) buildIndexFilter(ctx context.Context, f *dataFile) error {
 		return err
 	}
 	defer mapping.Close()
+	for offset := 0; offset < f.size && ctx.Err() == nil; offset += cacheStepSize {
+		mapping.Preload(offset, min(cacheStepSize, f.size-offset))
+	}
 	keys := make(keyFilter, f.count/keysPerFilterWord+1)
 	run := statefile.NewRun(s.getRunFormat(f), f.getName(), mapping, f.count)
 	return statefile.CatchFaults(func() error {

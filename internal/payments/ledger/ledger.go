@@ -121,6 +121,8 @@ type Ledger struct {
 	outcomeTree              transfer.Tree
 	viewMemory               viewMemory
 	refresher                cacheRefresher
+	preload                  preloadState
+	refiller                 cacheRefiller
 	flushes                  []*flush
 	flushContext             context.Context
 	cancelFlushes            context.CancelFunc
@@ -154,11 +156,7 @@ func openLedger(config Config, limits limits) (*Ledger, error) {
 		return nil, fmt.Errorf("open ledger %s: %w", config.Directory, err)
 	}
 	l.flushContext, l.cancelFlushes = context.WithCancel(context.Background())
-	opened, preferredFiles := l.table.layout, l.store.listPreferredFiles(l.table.layout)
-	go func() {
-		l.store.preloadFiles(preferredFiles)
-		l.store.buildIndexFilters(l.flushContext, opened)
-	}()
+	l.startPreload()
 	return l, nil
 }
 

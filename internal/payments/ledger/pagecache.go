@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 	"github.com/bulrush-network/bulrush/internal/storage"
@@ -15,8 +16,12 @@ const (
 	// Each preferred page is marked as used once in refreshBlockCount blocks. While transfers read addresses from the
 	// disk, and so displace pages, it is also marked once in refreshEntryCount transfers.
 	refreshBlockCount, refreshEntryCount = 1024, 400_000
+	// smallRefreshEntryCount shortens the period of a small state in large blocks, of which refreshBlockCount take minutes.
+	smallRefreshEntryCount = 1 << 20
+	// maxEntriesDuringPreload lets a node with few blocks to execute start before the preload ends.
+	maxEntriesDuringPreload = 1024
 	// cacheStepSize is the size of one range of a preload or a refresh.
-	cacheStepSize = 2 << 20
+	cacheStepSize = storage.HugePageSize
 )
 
 // missTrackers has separate estimates, so that one kind of file costs no requests while it is cached and another is not.
@@ -25,28 +30,72 @@ type missTrackers struct{ addresses, records, index statefile.MissTracker }
 // listPreferredFiles returns the files of y that should stay in the page cache.
 func (s *store) listPreferredFiles(y *layout) []*dataFile {
 	files := slices.DeleteFunc(y.listDataFiles(), (*dataFile).isLargeIndex)
-	addresses := &dataFile{mapping: s.addressMapping, size: s.getAddressFormat().GetStoredSize(y.getAddressBytes())}
-	if int64(addresses.size)+s.getRewriteSize(y.accountCount) <= maxSmallStateBytes {
-		files = append(files, addresses)
+	if s.isSmallState(y) {
+		files = append(files, &dataFile{mapping: s.addressMapping, size: s.getAddressFormat().GetStoredSize(y.getAddressBytes())})
 	}
 	return files
 }
 
-// preloadFiles reads files in order, which is far cheaper than a page fault per account.
+func (s *store) isSmallState(y *layout) bool {
+	return int64(s.getAddressFormat().GetStoredSize(y.getAddressBytes()))+s.getRewriteSize(y.accountCount) <= maxSmallStateBytes
+}
+
+// preloadState describes the preload that Open starts.
+type preloadState struct {
+	// done is closed at its end. It is nil unless the state is small.
+	done chan struct{}
+	// entryCount is the number of entries that were decoded meanwhile.
+	entryCount atomic.Int64
+}
+
+func (l *Ledger) startPreload() {
+	opened, done := l.table.layout, make(chan struct{})
+	if l.store.isSmallState(opened) {
+		l.preload.done = done
+	}
+	files := l.store.listPreferredFiles(opened)
+	go func() {
+		defer close(done)
+		l.store.preloadFiles(files)
+		l.store.buildIndexFilters(l.flushContext, opened)
+	}()
+}
+
+// waitForPreload precedes the reads for entryCount entries. Many of those would read most of a small state page by page,
+// which takes several times as long as the preload and leaves it no huge pages.
+func (p *preloadState) waitForPreload(entryCount int) {
+	if p.done != nil && !isClosed(p.done) && p.entryCount.Add(int64(entryCount)) > maxEntriesDuringPreload {
+		<-p.done
+	}
+}
+
+// preloadFiles reads files in order, which is far cheaper than a page fault per account. Linux protects a page
+// from eviction after its second use, so every other file is then evicted first.
 func (s *store) preloadFiles(files []*dataFile) {
+	for _, accessRange := range []func(storage.Mapping, int, int){storage.Mapping.Preload, storage.Mapping.KeepCached, storage.Mapping.KeepCached} {
+		s.visitRanges(files, func(mapping storage.Mapping, offset, length int) bool {
+			accessRange(mapping, offset, length)
+			return true
+		})
+	}
+}
+
+// visitRanges calls visit for each cacheStepSize of those files that are still mapped. It returns false once visit does, or the store is closed.
+func (s *store) visitRanges(files []*dataFile, visit func(mapping storage.Mapping, offset, length int) bool) bool {
 	for _, f := range files {
-		for offset := 0; offset < f.size; offset += cacheStepSize {
+		for offset, name, continues := 0, f.getName(), true; offset < f.size; offset += cacheStepSize {
 			err := s.readCatalog(func() error {
-				if isAddressTable := f.prefix == ""; isAddressTable || s.mappedFiles[f.getName()] != nil {
-					f.mapping.Preload(offset, min(cacheStepSize, f.size-offset))
+				if isAddressTable := f.prefix == ""; isAddressTable || s.mappedFiles[name] != nil {
+					continues = visit(f.mapping, offset, min(cacheStepSize, f.size-offset))
 				}
 				return nil
 			})
-			if err != nil {
-				return
+			if err != nil || !continues {
+				return false
 			}
 		}
 	}
+	return true
 }
 
 // cacheRefresher passes over the preferred files, a part per block. It belongs to the goroutine that executes blocks.
@@ -73,7 +122,11 @@ func (r *cacheRefresher) refreshPages(s *store, y *layout, entryCount int) {
 	if s.missTrackers.addresses.HasMisses() {
 		r.dueBytes += r.totalBytes / refreshEntryCount * entryCount
 	}
-	for r.dueBytes += r.totalBytes / refreshBlockCount; r.dueBytes > 0; {
+	blockBytes := r.totalBytes / refreshBlockCount
+	if r.totalBytes <= maxSmallStateBytes {
+		blockBytes = max(blockBytes, r.totalBytes/smallRefreshEntryCount*entryCount)
+	}
+	for r.dueBytes += blockBytes; r.dueBytes > 0; {
 		f := r.files[r.fileIndex]
 		if size := min(cacheStepSize, f.size-r.offset); size > 0 {
 			f.mapping.KeepCached(r.offset, size)

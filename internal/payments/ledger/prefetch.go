@@ -14,6 +14,8 @@ const requestStepSize = 16
 // If includesRecords is set, a goroutine then requests their records, which arrive while the block waits for its
 // vote and its signature checks. It does nothing while the page cache holds the state.
 func (l *Ledger) requestAccounts(entries []Entry, includesRecords bool) {
+	l.preload.waitForPreload(len(entries))
+	l.refillPageCache(len(entries))
 	var prefetcher statefile.Prefetcher
 	needsAddresses := prefetcher.StartRequests(&l.store.missTrackers.addresses)
 	needsRecords := includesRecords && l.store.missTrackers.records.HasMisses()

@@ -21,6 +21,8 @@ func (memMapping) IsCached(int) bool { return true }
 
 func (memMapping) KeepCached(_, _ int) {}
 
+func (memMapping) RequestMissing(_, _ int) int { return 0 }
+
 func (memMapping) Preload(_, _ int) {}
 
 func (memMapping) Close() {}

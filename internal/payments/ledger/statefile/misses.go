@@ -35,6 +35,9 @@ func (t *MissTracker) recordSample(isCached bool) {
 	}
 }
 
+// ClearMisses ends the requests, once every missing page has been requested by other means.
+func (t *MissTracker) ClearMisses() { t.remainingSamples.Store(0) }
+
 // HasMisses reports whether pages should be requested before they are read.
 func (t *MissTracker) HasMisses() bool { return t.remainingSamples.Load() > 0 }
 

@@ -7,11 +7,13 @@ import (
 	"io"
 	"slices"
 	"sync"
+
+	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // hugePageSize is the size of an aligned write that Linux can cache and map as one page, which
 // shortens the TLB miss of each access to a random account.
-const hugePageSize = 2 << 20
+const hugePageSize = storage.HugePageSize
 
 // pageWriter buffers sequential writes and ends each at a multiple of hugePageSize. It keeps its
 // first error.
