@@ -30,9 +30,9 @@ type candidate struct {
 	accounts ledger.TransferAccounts
 	// original is the first candidate with the same id. The id does not cover the signature.
 	original *candidate
-	// sourceIndex is the position in the source.
-	sourceIndex int32
-	isVerified  bool
+	// prepared is nil unless PreparePayload has taken the candidate's part of the source.
+	prepared   *preparedTransfer
+	isVerified bool
 	// state is set in an original, and applies to all candidates with its id.
 	state idState
 }
@@ -163,7 +163,7 @@ func (p *Pool) identifyCandidates(candidates []*candidate) []replay.Status {
 
 // resolveCandidates sets the id, accounts, sender and original of each candidate, and the state of each new id.
 func (a *blockAssembly) resolveCandidates(candidates []*candidate) {
-	statuses := a.pool.identifyCandidates(candidates)
+	statuses := a.pool.identifyUnprepared(candidates)
 	var senders []*senderFunds
 	parallel.RunTasks(len(candidates), func() { a.resolveOriginals(candidates, statuses) }, func() { senders = a.resolveSenders(candidates) })
 	for index, offered := range candidates {

@@ -41,7 +41,7 @@ type forwarder struct {
 	// resumeTurn is the first turn for which its batches are taken.
 	resumeTurn uint64
 	// These are the results of PreparePayload for the first preparedPartCount parts.
-	isVerified        []bool
+	prepared          []preparedTransfer
 	isInvalid         bool
 	preparedPartCount int
 	// wasPrepared is set if any batch was prepared since the last executed block.
@@ -56,7 +56,7 @@ func (i *inbox) newSource(peer, firstPart int) *source {
 		created.transferCount += part.count
 	}
 	created.weight = created.transferCount + held.parts[0].omittedCount
-	created.isVerified = held.isVerified[min(len(held.isVerified), held.transferCount-created.transferCount):]
+	created.prepared = held.prepared[min(len(held.prepared), held.transferCount-created.transferCount):]
 	return created
 }
 
@@ -67,7 +67,7 @@ func (i *inbox) initializeInbox(validatorCount, capacity int) {
 // replaceParts discards the results of PreparePayload.
 func (i *inbox) replaceParts(source *forwarder, parts ...packedBatch) {
 	i.count.Add(-int64(source.transferCount))
-	source.parts, source.transferCount, source.isVerified, source.isInvalid, source.preparedPartCount = nil, 0, nil, false, 0
+	source.parts, source.transferCount, source.prepared, source.isInvalid, source.preparedPartCount = nil, 0, nil, false, 0
 	for _, part := range parts {
 		i.appendPart(source, part)
 	}

@@ -22,10 +22,11 @@ const (
 func (p *Pool) IsPartUsable(part application.Payload, unexecuted []application.Payload) bool {
 	entries := part.(*ledger.Payload).GetEntries()
 	samples := make([]*candidate, min(partSampleCount, len(entries)))
+	var positions [partSampleCount]int
 	for index := range samples {
 		first, end := index*len(entries)/len(samples), (index+1)*len(entries)/len(samples)
-		position := first + rand.IntN(end-first) //nolint:gosec // The runtime's generator is ChaCha8 with a secret seed.
-		samples[index] = &candidate{Transfer: entries[position].Transfer, sourceIndex: int32(position)}
+		positions[index] = first + rand.IntN(end-first) //nolint:gosec // The runtime's generator is ChaCha8 with a secret seed.
+		samples[index] = &candidate{Transfer: entries[positions[index]].Transfer}
 	}
 	statuses := p.identifyCandidates(samples)
 	earlier := newEarlierEntries(samples, p.fee.Load())
@@ -33,7 +34,7 @@ func (p *Pool) IsPartUsable(part application.Payload, unexecuted []application.P
 	assembly, blockTime := blockAssembly{pool: p}, p.clock.predictTime(len(unexecuted))
 	usableCount, position := 0, 0
 	for index, sample := range samples {
-		for ; position < int(sample.sourceIndex); position++ {
+		for ; position < positions[index]; position++ {
 			earlier.addEntry(&entries[position])
 		}
 		if statuses[index] == replay.Unordered && assembly.isExecutable(sample, blockTime) && earlier.leavesFee(sample) {

@@ -1,6 +1,11 @@
 package mempool
 
-import "github.com/bulrush-network/bulrush/internal/replica/application"
+import (
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/replay"
+	"github.com/bulrush-network/bulrush/internal/replica/application"
+)
 
 const (
 	// Each preparation searches the unexecuted blocks and checks one batch of signatures. So it
@@ -11,8 +16,39 @@ const (
 	maxPreparedCount = 512
 )
 
+// preparedTransfer is what PreparePayload has found out about a forwarded transfer.
+type preparedTransfer struct {
+	// If isIdentified is set, id, accounts and status are those after the executed block at height.
+	id                       chain.Hash
+	accounts                 ledger.TransferAccounts
+	height                   chain.Height
+	status                   replay.Status
+	isIdentified, isVerified bool
+}
+
+// identifyUnprepared is identifyCandidates. It reads the ledger once per height for a candidate with a preparedTransfer.
+func (p *Pool) identifyUnprepared(candidates []*candidate) []replay.Status {
+	statuses := make([]replay.Status, len(candidates))
+	var unread []*candidate
+	var unreadIndexes []int
+	for index, offered := range candidates {
+		if record := offered.prepared; record != nil && record.isIdentified && record.height == p.executedHeight {
+			offered.id, offered.accounts, statuses[index] = record.id, record.accounts, record.status
+		} else {
+			unread, unreadIndexes = append(unread, offered), append(unreadIndexes, index)
+		}
+	}
+	for index, status := range p.identifyCandidates(unread) {
+		read := unread[index]
+		if statuses[unreadIndexes[index]] = status; read.prepared != nil {
+			*read.prepared = preparedTransfer{read.id, read.accounts, p.executedHeight, status, true, read.isVerified}
+		}
+	}
+	return statuses
+}
+
 // PreparePayload implements application.Pool. It assembles and discards a payload of the batches
-// that are new since the last call. That reads their accounts, and records the valid signatures
+// that are new since the last call. That records their accounts and the valid signatures
 // for BuildPayload, whose selection does not change. Between two executed blocks it reads one batch
 // per forwarder with its top-ups, and about one full block at most.
 func (p *Pool) PreparePayload(unexecuted []application.Payload) {
@@ -22,11 +58,11 @@ func (p *Pool) PreparePayload(unexecuted []application.Payload) {
 	}
 	var sources []*source
 	for peer := range p.inbox.forwarders {
-		prepared := &p.inbox.forwarders[peer]
-		if prepared.transferCount <= max(maxPreparedCount, stepCount) && prepared.preparedPartCount < len(prepared.parts) && (prepared.preparedPartCount != 0 || !prepared.wasPrepared) {
-			prepared.isVerified = append(prepared.isVerified, make([]bool, prepared.transferCount-len(prepared.isVerified))...)
-			sources = append(sources, p.inbox.newSource(peer, prepared.preparedPartCount))
-			prepared.preparedPartCount, prepared.wasPrepared = len(prepared.parts), true
+		held := &p.inbox.forwarders[peer]
+		if held.transferCount <= max(maxPreparedCount, stepCount) && held.preparedPartCount < len(held.parts) && (held.preparedPartCount != 0 || !held.wasPrepared) {
+			held.prepared = append(held.prepared, make([]preparedTransfer, held.transferCount-len(held.prepared))...)
+			sources = append(sources, p.inbox.newSource(peer, held.preparedPartCount))
+			held.preparedPartCount, held.wasPrepared = len(held.parts), true
 		}
 	}
 	if len(sources) == 0 {

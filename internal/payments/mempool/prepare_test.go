@@ -85,3 +85,25 @@ func TestManySmallBatchesArePreparedInFewSteps(t *testing.T) {
 		t.Errorf("the preparation has checked %d batches of signatures, expected about %d", count, preparationsPerBlock)
 	}
 }
+
+func TestBuildSeesABlockThatFollowsThePreparation(t *testing.T) {
+	c, transfers := newCluster(t, pooltest.NewNetwork(t, 4), 200), pooltest.NewFirstTransfers(0, 100)
+	c.forwardBatch(0, 1, encodeTransfers(transfers...))
+	c.pools[0].PreparePayload(nil)
+	c.executeBlock(pooltest.BuildPayload(t, c.ledger, transfers[:40]...))
+	c.spendBalance(40, 0)
+	c.verifier.CheckCount.Store(0)
+	if payload, _ := c.buildPayload(0); !slices.Equal(listTransfers(payload), transfers[41:]) || c.verifier.CheckCount.Load() != 0 {
+		t.Errorf("the payload has %d entries after %d signature checks, expected the last 59 after none", len(payload.GetEntries()), c.verifier.CheckCount.Load())
+	}
+}
+
+func TestBuildReadsNoAccountOfAPreparedTransfer(t *testing.T) {
+	c, transfers := newCluster(t, pooltest.NewNetwork(t, 4), 200), pooltest.NewFirstTransfers(0, 100)
+	c.forwardBatch(0, 1, encodeTransfers(transfers...))
+	c.pools[0].PreparePayload(nil)
+	c.pools[0].inbox.forwarders[1].prepared[0].accounts.SenderSpendable = 0
+	if payload, _ := c.buildPayload(0); !slices.Equal(listTransfers(payload), transfers[1:]) {
+		t.Errorf("the payload has %d entries, expected all but the one whose record shows no funds", len(payload.GetEntries()))
+	}
+}

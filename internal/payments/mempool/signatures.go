@@ -38,8 +38,8 @@ func (v *candidateVerifier) verifyCandidates(selected []*candidate) (areValid bo
 		}
 		for _, checked := range batch {
 			checked.isVerified = !checked.source.isInvalid
-			if int(checked.sourceIndex) < len(checked.source.isVerified) {
-				checked.source.isVerified[checked.sourceIndex] = checked.isVerified
+			if checked.prepared != nil {
+				checked.prepared.isVerified = checked.isVerified
 			}
 		}
 		for len(unverified) > 0 && unverified[0].source.isInvalid {

@@ -30,8 +30,8 @@ type source struct {
 	compact                transfer.CompactCodec
 	unreadParts            []packedBatch
 	transferCount, partEnd int
-	// isVerified marks those of the first forwarded transfers whose signatures are valid.
-	isVerified []bool
+	// prepared has an element for each of the first forwarded transfers.
+	prepared []preparedTransfer
 	// weight is the size of the backlog that the transfers are the start of.
 	weight int
 	// The first readCount transfers were read. creditSources has counted usableCount of them.
@@ -55,7 +55,9 @@ func (s *source) readCandidate(read *candidate) bool {
 	}
 	s.compact.ReadTransfer(&s.reader, &read.Transfer)
 	read.hints = readHints(&s.reader)
-	read.sourceIndex, read.isVerified = int32(index), index < len(s.isVerified) && s.isVerified[index]
+	if index < len(s.prepared) {
+		read.prepared, read.isVerified = &s.prepared[index], s.prepared[index].isVerified
+	}
 	s.isInvalid = s.isInvalid || s.reader.Err() != nil
 	return !s.isInvalid
 }
