@@ -1124,6 +1124,22 @@ TEXT ·prefetchLineAVX2(SB), $0-8
 	PREFETCHT1 (AX)
 	RET
 
+// func prefetchFieldAVX2(field *uint64)
+// Requires: MMX+
+TEXT ·prefetchFieldAVX2(SB), $0-8
+	MOVQ       field+0(FP), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 64(AX)
+	PREFETCHT0 128(AX)
+	PREFETCHT0 192(AX)
+	PREFETCHT0 256(AX)
+	PREFETCHT0 320(AX)
+	PREFETCHT0 384(AX)
+	PREFETCHT0 448(AX)
+	PREFETCHT0 512(AX)
+	PREFETCHT0 576(AX)
+	RET
+
 // func multiplyBatchAVX2(out *uint64, a *uint64, b *uint64)
 // Requires: AVX, AVX2, FMA3
 TEXT ·multiplyBatchAVX2(SB), $160-24

@@ -142,6 +142,11 @@ func classifyBatchAVX2(a *fieldBatch) (zeroLanes, oddLanes uint16)
 //go:noescape
 func prefetchLineAVX2(address unsafe.Pointer)
 
+// prefetchFieldAVX2 does that for all lines of field.
+//
+//go:noescape
+func prefetchFieldAVX2(field *fieldBatch)
+
 func multiplyBatchIFMA(out, a, b *fieldBatch)
 func squareBatchIFMA(out, a *fieldBatch, count, lanes int)
 func addPointsIFMA(sum, addend *pointVector, twoD *fieldBatch)

@@ -63,8 +63,13 @@ func (w *workspace) recoverPoints() (termCount int) {
 	w.invertBatch(product)
 	for batch := blockCount*rootsPerSum - 1; batch >= 0; batch-- {
 		pending := getPendingBatch(&w.terms.points[batch])
+		next := getPendingBatch(&w.terms.points[max(0, batch-1)])
+		prefetchFieldAVX2(next.numerator)
 		multiply(&w.x, product, pending.numerator)
+		prefetchFieldAVX2(next.denominator)
 		multiply(product, product, pending.denominator)
+		prefetchFieldAVX2(next.y)
+		prefetchFieldAVX2(&w.terms.points[batch].negativeTwoDXY)
 		w.y = *pending.y
 		for missed := ^w.storeRecovered(&w.terms.points[batch], w.signLanes[batch]); missed != 0; missed &= missed - 1 {
 			w.missedTerms = append(w.missedTerms, batch*batchWidth+bits.TrailingZeros16(missed))
@@ -78,7 +83,9 @@ func (w *workspace) solveBlock(block int) {
 	s, multiply, temporary := &w.solver, w.decompressor.kernels.multiplyBatch, &w.temporary
 	points := w.terms.points[block*rootsPerSum:][:rootsPerSum]
 	for member := range points {
-		w.signLanes = append(w.signLanes, w.loadEncodings(w.encodings[(block*rootsPerSum+member)*batchWidth:][:batchWidth]))
+		first := (block*rootsPerSum + member) * batchWidth
+		prefetchFieldAVX2(getPendingBatch(&points[member]).y)
+		w.signLanes = append(w.signLanes, w.loadEncodings(w.encodings[first:][:batchWidth]))
 		*getPendingBatch(&points[member]).y, s.differences[member] = w.y, w.u
 		multiply(&s.squares[member], &w.u, &w.v)
 	}
@@ -89,7 +96,9 @@ func (w *workspace) solveBlock(block int) {
 	s.computeCoefficients(w.decompressor.kernels, temporary)
 	for member := range points {
 		pending, square := getPendingBatch(&points[member]), &s.squares[member]
+		prefetchFieldAVX2(pending.numerator)
 		multiply(temporary, square, &s.slope)
+		prefetchFieldAVX2(pending.denominator)
 		addBatchAVX2(&w.u, square, &s.e2)
 		addBatchAVX2(temporary, temporary, &s.offset)
 		multiply(&w.u, &w.u, square)

@@ -23,6 +23,13 @@ func generatePrefetchKernel() {
 	beginFunction("prefetchLine", "func(address *uint64)")
 	asm.PREFETCHT1(loadPointer("address"))
 	asm.RET()
+
+	beginFunction("prefetchField", "func(field *uint64)")
+	field := loadPointer("field")
+	for offset := 0; offset < fieldBatchBytes; offset += cacheLineBytes {
+		asm.PREFETCHT0(field.Offset(offset))
+	}
+	asm.RET()
 }
 
 // canonicalizeElement returns the representative in [0, p). After the carry the
