@@ -118,7 +118,10 @@ func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) 
 	pending := append(r.listPendingPayloads(request.Parent), payloads...)
 	if len(payloads) == 0 {
 		built := r.buildFromPool(pending, maxBytes)
-		r.config.Application.AddCheckHints(built, r.core.GetDAG().Start.Rules, maxBytes)
+		// A validator that is a quorum alone waits for no other's checks.
+		if !r.validators.IsQuorum(r.validators.Weights[r.self]) {
+			r.config.Application.AddCheckHints(built, r.core.GetDAG().Start.Rules, maxBytes)
+		}
 		return built
 	}
 	// A build empties the inbox, which may hold the forwards for the next own part.

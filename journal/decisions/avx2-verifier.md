@@ -83,7 +83,7 @@ An experiment skipped the square root for R and kept the check of the curve equa
 | 400, Zipf keys | 7.3, 6.0 | 3.9, 2.9 |
 | 8,000, Zipf keys | 4.7, 3.6 | 2.4, 1.8 |
 
-The model gives 0.8 µs for Zen 3. A validator spends about 21 ms per MB that it receives and passes on, so 32 more bytes at an expansion of 1.5 cost 1.0 µs. The wire format stays.
+The model gives 0.8 µs for Zen 3. A validator spends about 21 ms per MB that it receives and passes on, so 32 more bytes at an expansion of 1.5 cost 1.0 µs. The wire format stayed, until [root sums](root-sums.md) needed a quarter of those bytes.
 
 ## Agreement
 
