@@ -51,7 +51,7 @@ Those runs had other changes and different machines, so they do not show this ch
 
 | attempt | result |
 | --- | --- |
-| Terms sorted by digit, with prefix sums instead of buckets, windows of 9 bits, and randomizers of six digits at random positions | The additions took 15 to 24% less, but sorting and copying took 0.25 to 0.29 µs per signature. In all it was 5 to 7% slower at 4,000, and equal at 12,000. |
+| Terms sorted by digit, with prefix sums instead of buckets, windows of 9 bits, and randomizers of six digits at random positions | The additions took 15 to 24% less, but sorting and copying took 0.25 to 0.29 µs per signature. By one profile each, it was 5 to 7% slower at 4,000, and equal at 12,000. |
 | A multiplication by 19 with VPMULUDQ and VPMULLD, 3% fewer operations | 42.2 instead of 41.8 ns per bucket addition |
 | Prefetching signatures and keys for the hash and the recovery | The samples moved to the prefetches, as [before](user-time.md#what-failed). |
 
