@@ -45,7 +45,7 @@ Old and new code checked the same blocks in turn, each with cold first- and seco
 A batch of 280 units takes 0.96 to 0.99 of its time with AVX2, and the same with IFMA. Prefetching the points in both passes of the recovery is about 0.1 µs of the gain at 12,000.
 
 On the testbed with AVX2, the check of blocks took 24 and 25 times the samples of the hash kernel before, and 17 times in three runs with sums alone: 32% less.
-Those runs had other changes and different machines, so they do not show this change's gain in capacity.
+With 26,000/s offered to one set of machines, one run each, the build with sums alone finalized 11,200/s. ec101492 finalized 9,900/s, and another build without sums 9,800/s. The clients fell behind their schedule in that overload.
 
 ## What failed
 
