@@ -13,7 +13,11 @@ import (
 	"github.com/bulrush-network/bulrush/client"
 )
 
-const maxConcurrentQueries = 64
+const (
+	maxConcurrentQueries = 64
+	// maxRefundPassCount limits the refunds of an account whose balance late transfers keep changing.
+	maxRefundPassCount = 8
+)
 
 // account is one of the senders and recipients.
 type account struct {
@@ -22,6 +26,8 @@ type account struct {
 	scheduledCount uint64
 	// balance is a lower bound on the account's spendable funds.
 	balance uint64
+	// isUncertain is set if the funds can exceed balance, because a transfer was sent and neither applied nor expired.
+	isUncertain bool
 }
 
 // deriveAccounts returns the same accounts for the same key, so that later runs lock no further minimum balances.
@@ -72,18 +78,19 @@ func (g *Generator) FundAccounts(ctx context.Context, trusting *client.Client) e
 		if results[index].Outcome == client.Applied {
 			g.accounts[index].balance += getBudget(index)
 		}
+		g.accounts[index].isUncertain = hasUncertainEffect(&results[index])
 	}
 	return checkApplied("fund the accounts", results)
 }
 
 func (g *Generator) readAccounts(ctx context.Context, trusting *client.Client) ([]client.Account, error) {
-	ctx, cancel := context.WithTimeout(ctx, g.Options.Timeout)
-	defer cancel()
 	states := make([]client.Account, len(g.accounts))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentQueries)
 	for index := range g.accounts {
 		group.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, g.Options.Timeout)
+			defer cancel()
 			// A false existence or a false zero costs at most a failed run, but the refund must not exceed the true balance.
 			if states[index], err = trusting.GetAccount(ctx, g.accounts[index].address); err == nil && states[index].SpendableBalance != 0 {
 				states[index], err = g.Client.GetAccount(ctx, g.accounts[index].address)
@@ -94,19 +101,70 @@ func (g *Generator) readAccounts(ctx context.Context, trusting *client.Client) (
 	return states, group.Wait()
 }
 
-// RefundKey returns the funds of the accounts, except their minimum balances.
+// hasUncertainEffect reports whether result leaves open what the transfer costs its sender, or gives its recipient.
+func hasUncertainEffect(result *client.Result) bool {
+	return result.SendCount > 0 && result.Outcome != client.Applied && result.Status != client.StatusExpired
+}
+
+// RefundKey returns the funds of the accounts, except their minimum balances. A transfer without a result can still
+// execute, and so invalidate a refund or follow it. The passes therefore repeat until no uncertain account can pay a fee.
 func (g *Generator) RefundKey(ctx context.Context) error {
-	var transfers []client.Transfer
-	for _, source := range g.accounts {
-		if fee := g.Network.Parameters.TransferFee; source.balance > fee {
-			signed, err := source.wallet.Sign(ctx, g.Key.GetPublicKey(), source.balance-fee)
-			if err != nil {
-				return fmt.Errorf("refund the key: %w", err)
+	var refundErr error
+	for passCount := 0; ; passCount++ {
+		// After a failed read, the lower bounds are still refunded.
+		readErr := g.readUncertainBalances(ctx)
+		var sources []*account
+		for index := range g.accounts {
+			if source := &g.accounts[index]; source.balance > g.Network.Parameters.TransferFee {
+				sources = append(sources, source)
 			}
-			transfers = append(transfers, signed)
+		}
+		if len(sources) == 0 && readErr == nil {
+			return nil
+		}
+		if passCount < maxRefundPassCount {
+			refundErr = g.submitRefunds(ctx, sources)
+		}
+		if readErr != nil || passCount == maxRefundPassCount {
+			return errors.Join(refundErr, readErr, errors.New("the accounts may keep funds, which the next run with this --key and --accounts refunds"))
 		}
 	}
-	return checkApplied("refund the key", g.Client.SubmitMany(ctx, transfers, g.Options))
+}
+
+// readUncertainBalances replaces the balance of each uncertain account by a proved one.
+func (g *Generator) readUncertainBalances(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentQueries)
+	for index := range g.accounts {
+		if source := &g.accounts[index]; source.isUncertain {
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, g.Options.Timeout)
+				defer cancel()
+				state, err := g.Client.GetAccount(ctx, source.address)
+				if err != nil {
+					return fmt.Errorf("read a balance for the refund: %w", err)
+				}
+				source.balance = state.SpendableBalance
+				return nil
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// submitRefunds sends the balance of each of sources to the key. A source becomes uncertain unless its refund is applied.
+func (g *Generator) submitRefunds(ctx context.Context, sources []*account) (err error) {
+	transfers := make([]client.Transfer, len(sources))
+	for index, source := range sources {
+		if transfers[index], err = source.wallet.Sign(ctx, g.Key.GetPublicKey(), source.balance-g.Network.Parameters.TransferFee); err != nil {
+			return fmt.Errorf("refund the key: %w", err)
+		}
+	}
+	results := g.Client.SubmitMany(ctx, transfers, g.Options)
+	for index, source := range sources {
+		source.balance, source.isUncertain = 0, source.isUncertain || results[index].Outcome != client.Applied
+	}
+	return checkApplied("refund the key", results)
 }
 
 func checkApplied(action string, results []client.Result) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,32 +35,31 @@ func startClient(t *testing.T, ledger *rpctest.Chain, backend api.Backend, skipP
 	return started, network
 }
 
-func TestKnownIssueTimeoutOfOneResponseLimitsAllAccountLookups(t *testing.T) {
+func TestTimeoutAppliesToEachAccountLookup(t *testing.T) {
 	// The delays alone exceed the timeout, on a machine of any speed.
-	const timeout, accountCount = 10 * lookupDelay, 11 * maxConcurrentQueries
+	const timeout, accountCount = 100 * lookupDelay, 101 * maxConcurrentQueries
+	t.Parallel()
 	ledger := rpctest.NewChain(t, "test")
 	ledger.AdvanceTime(0)
 	trusting, network := startClient(t, ledger, slowLookupBackend{ledger}, true)
-	readAccounts := func(timeout time.Duration) error {
-		config := Config{
-			Client: trusting, Network: network, Key: client.DeriveKey([32]byte{1}), Rate: 1, Duration: time.Second,
-			AccountCount: accountCount, Options: client.SubmitOptions{Timeout: timeout},
-		}
-		_, err := New(config, rand.New(rand.NewPCG(1, 2))).readAccounts(t.Context(), trusting)
-		return err
+	config := Config{
+		Client: trusting, Network: network, Key: client.DeriveKey([32]byte{1}), Rate: 1, Duration: time.Second,
+		AccountCount: accountCount, Options: client.SubmitOptions{Timeout: timeout},
 	}
-	testutil.RequireNoError(t, readAccounts(time.Hour))
-	testutil.ExpectFailure(t, "a run with many accounts fails although each response is in time", func() error { return readAccounts(timeout) })
+	_, err := New(config, rand.New(rand.NewPCG(1, 2))).readAccounts(t.Context(), trusting)
+	testutil.RequireNoError(t, err)
 }
 
 // overloadedBackend refuses a request unless funder sends or receives its first transfer.
 type overloadedBackend struct {
 	*rpctest.Chain
 	funder client.Address
+	// refusedRefundCount is the number of requests with refunds that are still to be refused.
+	refusedRefundCount atomic.Int64
 }
 
-func (b overloadedBackend) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
-	if first := request.Transfers[0]; first.Sender == b.funder || first.Recipient == b.funder {
+func (b *overloadedBackend) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+	if first := request.Transfers[0]; first.Sender == b.funder || (first.Recipient == b.funder && b.refusedRefundCount.Add(-1) < 0) {
 		b.Chain.Submit(ctx, request, deliver)
 		return
 	}
@@ -70,26 +70,32 @@ func (b overloadedBackend) Submit(ctx context.Context, request *api.SubmitReques
 	deliver(results)
 }
 
-func TestKnownIssueRefundOmitsTheFundsOfRefusedTransfers(t *testing.T) {
-	const accountCount = 4
-	ledger, key := rpctest.NewChain(t, "test"), rpctest.DeriveKey("account", 0)
-	ledger.AdvanceTime(0)
-	verifying, network := startClient(t, ledger, overloadedBackend{ledger, key.GetPublicKey()}, false)
-	trusting, _ := startClient(t, ledger, ledger, true)
-	generator := New(Config{
-		Client: verifying, Network: network, Key: client.DeriveKey([32]byte(key.ToEd25519().Seed())), Rate: 2000, Duration: 10 * time.Millisecond,
-		AccountCount: accountCount, Options: client.SubmitOptions{Timeout: time.Minute, MaxRefusals: 1},
-	}, rand.New(rand.NewPCG(1, 2)))
-	testutil.RequireNoError(t, generator.FundAccounts(t.Context(), trusting))
-	_, err := generator.SendTraffic(t.Context())
-	testutil.CheckErrorContains(t, err, "map[refused_overloaded:20]")
-	testutil.RequireNoError(t, generator.RefundKey(t.Context()))
-	testutil.ExpectFailure(t, "the accounts keep the amount and the fee of each refused transfer", func() error {
-		// Each account costs its minimum balance, and the fees of its funding and its refund.
-		expected := rpctest.InitialBalance - accountCount*(network.Parameters.MinimumBalance+2*network.Parameters.TransferFee)
-		if account, _ := ledger.GetAccount(t.Context(), key.GetPublicKey()); account.Balance < expected {
-			return fmt.Errorf("the key's balance is %d, expected %d", account.Balance, expected)
-		}
-		return nil
-	})
+func TestRefundIncludesTheFundsOfRefusedTransfers(t *testing.T) {
+	for _, refusedRefundCount := range []int64{0, 1} {
+		t.Run(fmt.Sprint("refusedRefundCount=", refusedRefundCount), func(t *testing.T) {
+			const accountCount = 4
+			ledger, key := rpctest.NewChain(t, "test"), rpctest.DeriveKey("account", 0)
+			ledger.AdvanceTime(0)
+			backend := &overloadedBackend{Chain: ledger, funder: key.GetPublicKey()}
+			backend.refusedRefundCount.Store(refusedRefundCount)
+			verifying, network := startClient(t, ledger, backend, false)
+			trusting, _ := startClient(t, ledger, ledger, true)
+			generator := New(Config{
+				Client: verifying, Network: network, Key: client.DeriveKey([32]byte(key.ToEd25519().Seed())), Rate: 2000, Duration: 10 * time.Millisecond,
+				AccountCount: accountCount, Options: client.SubmitOptions{Timeout: time.Minute, MaxRefusals: 1},
+			}, rand.New(rand.NewPCG(1, 2)))
+			testutil.RequireNoError(t, generator.FundAccounts(t.Context(), trusting))
+			_, err := generator.SendTraffic(t.Context())
+			testutil.CheckErrorContains(t, err, "map[refused_overloaded:20]")
+			testutil.RequireNoError(t, generator.RefundKey(t.Context()))
+			if backend.refusedRefundCount.Load() >= 0 {
+				t.Error("no refund followed the refused ones")
+			}
+			for _, source := range generator.accounts {
+				if account, _ := ledger.GetAccount(t.Context(), source.address); account.Balance != network.Parameters.MinimumBalance {
+					t.Errorf("an account keeps %d, expected %d", account.Balance, network.Parameters.MinimumBalance)
+				}
+			}
+		})
+	}
 }

@@ -150,8 +150,12 @@ func (g *Generator) sendPayment(ctx context.Context, index int, start time.Time,
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		g.sendLags = append(g.sendLags, sendLag)
-		if result.Status != client.StatusExpired {
+		isUncertain := hasUncertainEffect(&result)
+		if isUncertain || result.Outcome == client.Applied {
 			sender.balance -= transferAmount + signed.MaxFee
+		}
+		if isUncertain {
+			sender.isUncertain, recipient.isUncertain = true, true
 		}
 		if result.Status == client.StatusFinal {
 			g.report.Final++
