@@ -139,11 +139,37 @@ func (c *Client) GetActivationNonce(ctx context.Context, address Address) (uint6
 // findEnclosingStates returns the nearest states at or below and at or above height that an archive can prove. Height 0 selects the
 // activation. Without needsEarlier, a missing earlier state is zero, which has the right EntryCount for height 0.
 func (c *Client) findEnclosingStates(ctx context.Context, address Address, height Height, needsEarlier bool) (earlier, later provedState, _ error) {
-	request := &bulrushv1.GetAccountProofsRequest{Address: address.String(), Height: uint64(height)}
 	// An earlier state that leaked keys may have signed yields to the later one of another archive.
 	isTrusted := func(states [2]provedState) bool { return states[0].Height >= c.findMinStateHeight(height) }
 	isSufficient := func(responses [][2]provedState) bool { return slices.ContainsFunc(responses, isTrusted) }
-	responses, err := collectResponses(ctx, c.Inspector, c.getArchivePolicy(), isSufficient, func(ctx context.Context, target *node) (states [2]provedState, _ error) {
+	responses, err := collectResponses(ctx, c.Inspector, c.getArchivePolicy(), isSufficient, c.bindStatesCall(address, height, needsEarlier))
+	if err != nil {
+		return earlier, later, err
+	}
+	states := slices.MaxFunc(responses, func(a, b [2]provedState) int { return cmp.Compare(a[0].Height, b[0].Height) })
+	return states[0], states[1], nil
+}
+
+// narrowStates replaces earlier and later, which enclose height, by the nearest states that any node proves within secondResponseTimeout.
+func (c *Client) narrowStates(ctx context.Context, address Address, height Height, earlier, later *provedState) {
+	ctx, cancel := context.WithTimeout(ctx, secondResponseTimeout)
+	defer cancel()
+	policy := queryPolicy{count: len(c.nodes.nodes), stragglerTimeout: secondResponseTimeout}
+	responses, _ := collectResponses(ctx, c.Inspector, policy, nil, c.bindStatesCall(address, height, false)) // The given states remain valid.
+	for _, states := range responses {
+		if states[0].Height > earlier.Height {
+			*earlier = states[0]
+		}
+		if states[1].Height < later.Height {
+			*later = states[1]
+		}
+	}
+}
+
+// bindStatesCall returns the call that reads and verifies one node's response for findEnclosingStates.
+func (c *Client) bindStatesCall(address Address, height Height, needsEarlier bool) nodeCall[[2]provedState] {
+	request := &bulrushv1.GetAccountProofsRequest{Address: address.String(), Height: uint64(height)}
+	return func(ctx context.Context, target *node) (states [2]provedState, _ error) {
 		response, err := callMethod(ctx, target, service.GetAccountProofs, request)
 		for index, message := range []*bulrushv1.AccountProof{response.GetEarlier(), response.GetLater()} {
 			if err == nil && (message != nil || index == 1) {
@@ -161,10 +187,5 @@ func (c *Client) findEnclosingStates(ctx context.Context, address Address, heigh
 			err = fmt.Errorf("its earliest state is at height %d, above %d", later.Height, height)
 		}
 		return states, err
-	})
-	if err != nil {
-		return earlier, later, err
 	}
-	states := slices.MaxFunc(responses, func(a, b [2]provedState) int { return cmp.Compare(a[0].Height, b[0].Height) })
-	return states[0], states[1], nil
 }

@@ -90,6 +90,9 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 	} else if nearest, later, err = c.encloseCutoff(ctx, balance.Address, &balance.Closing); balance.Opening == nil {
 		earlier = nearest
 	}
+	if err == nil && later.EntryCount-earlier.EntryCount > proof.MaxStatementLength {
+		c.narrowCutoffs(ctx, balance, &earlier, &later)
+	}
 	if count := later.EntryCount - earlier.EntryCount; err == nil && balance.Opening != nil && count > proof.MaxStatementLength {
 		return nil, fmt.Errorf("the account has %d entries from height %d to %d, expected at most %d; shorten the period, or list its history",
 			count, earlier.Height+1, later.Height, proof.MaxStatementLength)
@@ -118,6 +121,22 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 		return nil, err
 	}
 	return exportBalance(c.getLatestNetwork(), balance, statement, DefaultThreshold), staleErr
+}
+
+// narrowCutoffs applies narrowStates to the states around balance. The first archive to respond may lack states that another has.
+func (c *Client) narrowCutoffs(ctx context.Context, balance *proof.Balance, earlier, later *provedState) {
+	if balance.Opening == nil {
+		if balance.Closing.Time != 0 {
+			c.narrowStates(ctx, balance.Address, balance.Closing.Height, earlier, later)
+		}
+		return
+	}
+	if balance.Opening.Time != 0 {
+		c.narrowStates(ctx, balance.Address, balance.Opening.Height, earlier, new(provedState))
+	}
+	if balance.Closing.Time != 0 && later.EntryCount-earlier.EntryCount > proof.MaxStatementLength {
+		c.narrowStates(ctx, balance.Address, balance.Closing.Height, new(provedState), later)
+	}
 }
 
 // encloseCutoff sets the height of cutoff, which is that of the activation if it has no time, and returns the nearest provable states.

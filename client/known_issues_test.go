@@ -31,12 +31,19 @@ func expectFailureInVirtualTime(t *testing.T, description string, reproduce func
 // They have no valid signatures, which saves time, so a client must not download them.
 func buildBusyChain(t *testing.T) *rpctest.Chain {
 	ledger := rpctest.NewChain(t, "test")
-	transfers := slices.Repeat([]transfer.Transfer{ledger.SignTransfer(0, 0, 1)}, proof.MaxStatementLength+1)
+	appendBusyBlock(ledger)
+	return ledger
+}
+
+// appendBusyBlock appends the block of buildBusyChain to each of ledgers.
+func appendBusyBlock(ledgers ...*rpctest.Chain) {
+	transfers := slices.Repeat([]transfer.Transfer{ledgers[0].SignTransfer(0, 0, 1)}, proof.MaxStatementLength+1)
 	for index := range transfers {
 		transfers[index].PaymentID = 1<<32 + uint64(index)
 	}
-	ledger.Order(transfers...)
-	return ledger
+	for _, ledger := range ledgers {
+		ledger.Order(transfers...)
+	}
 }
 
 // appendQuietPeriod appends a period with one entry of account 0 to each of ledgers, and returns its bounds.
@@ -103,40 +110,6 @@ func TestKnownIssueHistoryOfOneBlockDownloadsTheWholeDay(t *testing.T) {
 			return fmt.Errorf("a history of 1 entry downloaded %d", count)
 		}
 		return nil
-	})
-}
-
-func TestKnownIssueBalanceFileExceedsTheEntryLimitOfItsDecoder(t *testing.T) {
-	expectFailureInVirtualTime(t, "EncodeBalanceFile returns a file that is too long for VerifyBalanceFile", func(t *testing.T) error {
-		ledger := rpctest.NewChain(t, "test")
-		_, at := appendQuietPeriod(ledger)
-		client, _ := startClient(t, ledger, Config{}, nil)
-		balance, err := client.ProveBalance(t.Context(), transfer.TreasuryAddress, at)
-		expectNoError(t, err)
-		// ProveBalance has no limit on the entry count. Copies replace the download of that many entries.
-		balance.verified.Entries = slices.Repeat(balance.verified.Entries[:1], proof.MaxStatementLength+1)
-		if contents, err := client.EncodeBalanceFile(t.Context(), balance); err == nil {
-			_, _, err = VerifyBalanceFile(contents, parseNetwork(t, ledger), 0)
-			return requireErrorText(t, err, "a file has at most")
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueFasterArchiveWithDistantStatesPreventsAStatement(t *testing.T) {
-	expectFailureInVirtualTime(t, "the first response selects the states, however distant they are", func(t *testing.T) error {
-		complete := buildBusyChain(t)
-		restored := complete.Clone()
-		complete.KeepState()
-		since, until := appendQuietPeriod(complete, restored)
-		proveStatement := func(backends ...api.Backend) error {
-			client, _ := startClient(t, complete, Config{}, backends...)
-			_, err := client.ProveStatement(t.Context(), getTestAddress(0), since, until)
-			return err
-		}
-		slower := slowStateBackend{complete, 10 * time.Millisecond}
-		expectNoError(t, proveStatement(slower))
-		return requireErrorText(t, proveStatement(slower, restored), "shorten the period")
 	})
 }
 

@@ -73,7 +73,7 @@ func newAccountCommand() *cobra.Command {
 			if balance == nil {
 				return proofErr
 			}
-			if err := writeBalanceFile(ctx, connected, balance, *outputPath); err != nil {
+			if err := writeBalanceFile(ctx, connected, network, balance, *outputPath); err != nil {
 				return err
 			}
 			output := buildAccountOutput(network, balance)

@@ -68,6 +68,16 @@ func validateProofDestination(command *cobra.Command, path string) error {
 	return fmt.Errorf("--out: %s exists and is not a proof file, so it is not replaced", path)
 }
 
+// checkEncodedFile fails if the verify command would refuse contents. A file has limits that a result in memory does not have.
+func checkEncodedFile[T any](
+	verify func([]byte, *client.Network, client.Percent) (T, client.Percent, error), contents []byte, network *client.Network, threshold client.Percent,
+) error {
+	if _, _, err := verify(contents, network, threshold); err != nil {
+		return fmt.Errorf("the proof is not written, since `bulrush verify` would refuse it: %w", err)
+	}
+	return nil
+}
+
 func writeProofFile(path string, contents []byte) error {
 	return fileio.WriteAtomically(path, func(writer io.Writer) error {
 		_, err := writer.Write(contents)
@@ -128,7 +138,11 @@ func (q *proofQuery) proveFinal(ctx context.Context, connected *client.Client, n
 	if err != nil {
 		return err
 	}
-	if err := q.writeProof(verified.EncodeFile(network.ChainID)); err != nil || q.outputPath == "" {
+	contents, err := verified.EncodeFile(network.ChainID)
+	if err == nil {
+		err = checkEncodedFile(client.VerifyProofFile, contents, network, q.getThreshold())
+	}
+	if err := q.writeProof(contents, err); err != nil || q.outputPath == "" {
 		return cmp.Or(err, checkApplied(verified.Outcome))
 	}
 	return q.printProof(network, verified, threshold)
@@ -158,7 +172,11 @@ func (q *proofQuery) proveStoredPayment(ctx context.Context, connected *client.C
 		}
 		return err
 	}
-	if err := q.writeProof(verified.EncodeFile(network.ChainID)); err != nil || q.outputPath == "" {
+	contents, err := verified.EncodeFile(network.ChainID)
+	if err == nil {
+		err = checkEncodedFile(client.VerifyExpiryFile, contents, network, q.getThreshold())
+	}
+	if err := q.writeProof(contents, err); err != nil || q.outputPath == "" {
 		return cmp.Or[error](err, provedExpiryError{errExpired})
 	}
 	return q.printExpiry(network, verified, threshold)

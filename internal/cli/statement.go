@@ -52,7 +52,7 @@ func newStatementCommand() *cobra.Command {
 			} else if statement == nil {
 				return proofErr
 			}
-			if err := writeBalanceFile(ctx, connected, statement, *outputPath); err != nil {
+			if err := writeBalanceFile(ctx, connected, network, statement, *outputPath); err != nil {
 				return err
 			}
 			return errors.Join(current.printStatement(network, statement, 0, *isCSV), proofErr)
@@ -75,12 +75,15 @@ func validatePeriod(since, until time.Time) error {
 }
 
 // writeBalanceFile does nothing if path is empty.
-func writeBalanceFile(ctx context.Context, connected *client.Client, balance *client.BalanceProof, path string) error {
+func writeBalanceFile(ctx context.Context, connected *client.Client, network *client.Network, balance *client.BalanceProof, path string) error {
 	if path == "" {
 		return nil
 	}
 	contents, err := connected.EncodeBalanceFile(ctx, balance)
 	if err != nil {
+		return err
+	}
+	if err := checkEncodedFile(client.VerifyBalanceFile, contents, network, 0); err != nil {
 		return err
 	}
 	return writeProofFile(path, contents)

@@ -68,6 +68,9 @@ type entryFields struct {
 
 // EncodeFile returns the contents of a proof file. statement is the result of Verify, and commitChains cover the heights of ListHeights.
 func (b *Balance) EncodeFile(history *membership.History, statement *Statement, commitChains []*api.CommitChain) ([]byte, error) {
+	if len(b.Entries) > MaxStatementLength {
+		return nil, fmt.Errorf("the proof has %d entries, and a proof file holds at most %d", len(b.Entries), MaxStatementLength)
+	}
 	file := BalanceFile{
 		fileHeader: fileHeader{BalanceFileVersion, history.GetGenesis().ChainID}, Address: b.Address, Closing: cutoffFields{b.Closing, statement.Closing.Balance},
 		EarlierState: buildStateFields(b.EarlierState), State: buildStateFields(b.State), transitionFields: buildTransitionFields(history),
