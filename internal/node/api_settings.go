@@ -68,5 +68,7 @@ func loadFaucet(opened *home.Home) (*rpc.FaucetConfig, error) {
 	if err != nil {
 		return nil, fmt.Errorf("api.faucet_key_file: %w", err)
 	}
-	return &rpc.FaucetConfig{Key: key, Amount: uint64(settings.FaucetAmount), GrantsPerHour: settings.FaucetGrantsPerHour}, nil
+	return &rpc.FaucetConfig{
+		Key: key, Amount: uint64(settings.FaucetAmount), GrantsPerHour: settings.FaucetGrantsPerHour, GrantsPath: opened.GetPath(home.FaucetGrantsFile),
+	}, nil
 }

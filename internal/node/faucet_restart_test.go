@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -12,7 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-func TestKnownIssueRestartResetsTheLimitsOfTheFaucet(t *testing.T) {
+func TestFaucetLimitsOutlastARestart(t *testing.T) {
 	t.Parallel()
 	only, recipient := createNodes(t, 1)[0], keys.Generate().GetPublicKey()
 	only.settings.API.FaucetKeyFile = "faucet.key"
@@ -34,10 +33,7 @@ func TestKnownIssueRestartResetsTheLimitsOfTheFaucet(t *testing.T) {
 	}
 	stopNode()
 	only.startNode(t)
-	testutil.ExpectFailure(t, "the faucet keeps its grants only in memory", func() error {
-		if requestGrant() {
-			return errors.New("the recipient got a second grant within an hour")
-		}
-		return nil
-	})
+	if requestGrant() {
+		t.Error("the recipient got a second grant within an hour")
+	}
 }

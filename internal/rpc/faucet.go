@@ -29,7 +29,7 @@ const (
 )
 
 // FaucetConfig configures a faucet. In any hour it makes at most one grant to
-// each recipient and ten for each client address. The limits start afresh when the node restarts.
+// each recipient and ten for each client address.
 type FaucetConfig struct {
 	// Key owns the funds.
 	Key *keys.PrivateKey
@@ -37,6 +37,8 @@ type FaucetConfig struct {
 	Amount uint64
 	// GrantsPerHour limits all grants together in any hour.
 	GrantsPerHour int
+	// GrantsPath is the file in which the limits outlast a restart. If it is empty, they are only in memory.
+	GrantsPath string
 }
 
 type faucet struct {
@@ -45,6 +47,7 @@ type faucet struct {
 	mutex sync.Mutex
 	// grants holds the grants of the last faucetWindow, at most config.GrantsPerHour.
 	grants map[chain.PublicKey]grant
+	log    grantLog
 	// openCount is the number of grants whose calls wait for a result.
 	openCount uint64
 }
@@ -63,7 +66,9 @@ func newFaucet(config FaucetConfig) (*faucet, error) {
 	case config.GrantsPerHour < 1 || config.GrantsPerHour > maxFaucetGrantsPerHour:
 		return nil, fmt.Errorf("the faucet allows %d grants per hour, expected 1 to %d", config.GrantsPerHour, maxFaucetGrantsPerHour)
 	}
-	return &faucet{config: config, grants: map[chain.PublicKey]grant{}}, nil
+	log := grantLog{path: config.GrantsPath}
+	grants, err := log.readGrants(time.Now())
+	return &faucet{config: config, grants: grants, log: log}, err
 }
 
 // beginGrant counts a grant if the limits allow it, and if spendable covers its cost and that of the open ones.
@@ -90,6 +95,10 @@ func (f *faucet) beginGrant(now time.Time, recipient chain.PublicKey, client net
 		return newExhaustedError("the faucet's spendable balance %d is below %d per open grant, with its fee", spendable, cost)
 	}
 	f.grants[recipient] = grant{time: now, client: client}
+	if err := f.log.storeGrant(f.grants, recipient); err != nil {
+		delete(f.grants, recipient)
+		return fmt.Errorf("store the grant: %w", err)
+	}
 	f.openCount++
 	return nil
 }
@@ -101,6 +110,7 @@ func (f *faucet) endGrant(recipient chain.PublicKey, mayBeApplied bool) {
 	f.openCount--
 	if !mayBeApplied {
 		delete(f.grants, recipient)
+		_ = f.log.storeGrant(f.grants, recipient) // After a failure, a restart counts the grant again.
 	}
 }
 

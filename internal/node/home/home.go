@@ -7,7 +7,7 @@
 //	accounts.bin   genesis accounts, needed whenever data/ledger is empty
 //	data/signing   write-ahead log, which is the signing state
 //	data/epochs    proofs of the changes of the validator set
-//	data/blocks, data/ledger, data/index, data/addresses.json
+//	data/blocks, data/ledger, data/index, data/addresses.json, data/faucet-grants.jsonl
 //	data/archive   marks the data of an archive
 //	data/format-version, see package migrate
 //	retired-ID     marks a home that was exported, and no longer signs for that chain id
@@ -48,6 +48,7 @@ const (
 	EpochsDirectory  = "data/epochs"
 	IndexDirectory   = "data/index"
 	AddressesFile    = "data/addresses.json"
+	FaucetGrantsFile = "data/faucet-grants.jsonl"
 	lockFile         = "lock"
 )
 
