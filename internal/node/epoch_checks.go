@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/node/home"
 )
 
 // epochCheckInterval is the time between two tests of whether the node has fetched the epochs.
 const epochCheckInterval = 50 * time.Millisecond
 
-// errWasObserver accompanies a replica.ErrRoleChanged of a node that was no validator.
-var errWasObserver = errors.New("the node was an observer")
+// errHasNotServed accompanies a replica.ErrRoleChanged of a node that was never a validator in service, such as a new home.
+var errHasNotServed = errors.New("the node has not served as a validator")
 
 // hasFetchedEpochs reports whether the node's peers have confirmed that it is current.
 func (n *node) hasFetchedEpochs() bool {
@@ -23,8 +25,8 @@ func (n *node) hasFetchedEpochs() bool {
 
 // checkTakeOverKey fails if Options.TakesOver is set for a key outside the latest known validator set.
 func (n *node) checkTakeOverKey() error {
-	key := n.home.Key.GetPublicKey()
-	if _, found := n.home.Network.GetLatest().Validators.FindIndex(key); n.takesOver && !n.isValidator && !found {
+	key, latest := n.home.Key.GetPublicKey(), n.home.Network.GetLatest()
+	if _, found := latest.Validators.FindIndex(key); n.takesOver && !n.isValidator && !found && !n.home.HasNextKey(latest) {
 		return fmt.Errorf("key %s is not in the validator set, so it has no signing lease to take over", key)
 	}
 	return nil
@@ -36,8 +38,9 @@ func (n *node) runEpochChecks(ctx context.Context) error {
 	checkReferences := func() error {
 		return errors.Join(n.checkTakeOverKey(), checkPeerNames(n.home.Network.GetLatest(), &n.home.Config.Peers))
 	}
-	// No key returns to the set.
-	if err := n.checkTakeOverKey(); err != nil && membership.GetState(n.home.Network).IsRetired(n.home.Key.GetPublicKey()) {
+	// No key returns to the set, but a later epoch may have the next key.
+	_, nextKeyErr := os.Stat(n.home.GetPath(home.NextKeyFile))
+	if err := n.checkTakeOverKey(); err != nil && nextKeyErr != nil && membership.GetState(n.home.Network).IsRetired(n.home.Key.GetPublicKey()) {
 		return err
 	}
 	if err := checkReferences(); err != nil {

@@ -36,6 +36,8 @@ type eventLog struct {
 	// checkStaleness is replica.Replica.IsStale, and isStale the result that the payments service has.
 	checkStaleness func() bool
 	isStale        atomic.Bool
+	// hasBeenInService is set by the first state that takes transfers.
+	hasBeenInService atomic.Bool
 
 	mutex         sync.Mutex
 	state         replica.State
@@ -73,6 +75,9 @@ func (e *eventLog) OnEvidence(evidence *chain.Evidence) {
 }
 
 func (e *eventLog) OnState(state replica.State) {
+	if state.IsInService() {
+		e.hasBeenInService.Store(true)
+	}
 	if state != replica.StateCatchingUp {
 		hasCaughtUp.Store(true)
 		if e.roleListener != nil {

@@ -167,8 +167,8 @@ func runUntilError(ctx context.Context, options Options, pendingTransfers *[]tra
 	for _, runService := range n.services {
 		group.Go(func() error { return runService(groupContext) })
 	}
-	if err = group.Wait(); errors.Is(err, replica.ErrRoleChanged) && !n.isValidator {
-		return errors.Join(err, errWasObserver)
+	if err = group.Wait(); errors.Is(err, replica.ErrRoleChanged) && (!n.isValidator || !n.events.hasBeenInService.Load()) {
+		return errors.Join(err, errHasNotServed)
 	}
 	return err
 }

@@ -42,8 +42,8 @@ func Run(ctx context.Context, options Options) error {
 		}
 		err := runUntilError(ctx, options, &pendingTransfers)
 		if errors.Is(err, replica.ErrRoleChanged) {
-			// A validator's order to take a lease over was for its old key. An observer's has waited for this epoch.
-			options.TakesOver = options.TakesOver && errors.Is(err, errWasObserver)
+			// The order to take a lease over was for the old key if the node has served with that. Otherwise it has waited for this epoch.
+			options.TakesOver = options.TakesOver && errors.Is(err, errHasNotServed)
 			continue
 		}
 		if !ledger.NeedsRebuild(err) || ctx.Err() != nil || options.rebuild != nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -108,6 +109,29 @@ func TestNewHomeTakesOverALaterKeyAndNamesALaterValidator(t *testing.T) {
 
 	second := g.nodes[1].createSecondHome(t)
 	second.settings.Peers.Addresses = map[string]string{"joiner": g.addresses[4]}
+	requireTakeOver(t, second)
+}
+
+func TestNewHomeWithTheRetiredGenesisKeyTakesOverItsNextKey(t *testing.T) {
+	t.Parallel()
+	for _, rotationCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("rotationCount=", rotationCount), func(t *testing.T) {
+			g := createGovernedNetwork(t)
+			g.startValidators()
+			second := g.nodes[1].createSecondHome(t)
+			for range rotationCount {
+				g.rotateKey()
+			}
+			g.nodes[1].waitForMetricsPage(t, "/metrics", http.StatusOK, `bulrush_signing_role{role="holder"} 1`)
+			testutil.RequireNoError(t, g.nodes[1].key.Save(filepath.Join(second.directory, home.NextKeyFile)))
+			requireTakeOver(t, second)
+		})
+	}
+}
+
+// requireTakeOver runs second with Options.TakesOver until it holds the lease.
+func requireTakeOver(t *testing.T, second *testNode) {
+	t.Helper()
 	testutil.RequireNoError(t, second.settings.Save(filepath.Join(second.directory, home.ConfigFile)))
 	ctx, cancel := context.WithCancel(t.Context())
 	var runError error
