@@ -33,8 +33,8 @@ const (
 // bulkPayment is one run of the pay command.
 type bulkPayment struct {
 	*invocation
-	csvPath, resultsPath, stateDirectory string
-	isRepeated, isAsWritten              bool
+	csvPath, resultsPath, stateDirectory, sealPath string
+	isRepeated, isAsWritten                        bool
 }
 
 // payOutput describes all runs so far. Amount and Fee are the totals that the sender has paid.
@@ -52,6 +52,7 @@ func newPayCommand() *cobra.Command {
 	command.Long = command.Short + ".\nAll rows and the funds are checked first. After any interruption, repeat the command with the same --out:\n" +
 		"the file RESULTS.csv" + journalSuffix + " holds the signed transfers. A record in --state-dir makes the command refuse\n" +
 		"another --out for unfinished payments, an outdated copy of that file, and a second payment of one CSV file without --repeat.\n" +
+		"If the chain was exported, repeat the command at its successor with --seal, which pays only the unpaid rows.\n" +
 		"A rerun without --threshold uses at least that of the last signed transfer.\n" +
 		"The exit status is 0 if every row moved funds, 3 if all are final but some have another outcome, and otherwise 1."
 	current.addThresholdFlag()
@@ -62,6 +63,7 @@ func newPayCommand() *cobra.Command {
 	command.Flags().StringVar(&started.csvPath, "csv", "", "the payments, with the columns address, amount and reference (required)")
 	command.Flags().StringVar(&started.resultsPath, "out", "", "the CSV file for the result of each row; it identifies these payments in a rerun (required)")
 	command.Flags().StringVar(&started.stateDirectory, "state-dir", "", "the directory that records which payments have begun (default: bulrush in the user's configuration directory)")
+	command.Flags().StringVar(&started.sealPath, "seal", "", "the .seal file of an export: continue payments of the exported chain on its successor")
 	command.Flags().BoolVar(&started.isRepeated, "repeat", false, "pay a file again that an earlier --out has paid completely")
 	command.Flags().BoolVar(&started.isAsWritten, "as-written", false, "pay rows that look damaged, escaped or already paid, exactly as they are written")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -102,6 +104,10 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 	if err := p.resolveResultsPath(); err != nil {
 		return fmt.Errorf("--out: %w", err)
 	}
+	predecessor, err := p.loadPredecessor()
+	if err != nil {
+		return err
+	}
 	trusting, err := p.newTrustingClient(network)
 	if err != nil {
 		return err
@@ -110,7 +116,7 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 	bar := newProgressBar(p.command.ErrOrStderr(), len(rows))
 	job, err := bulkpay.OpenJob(bulkpay.Config{
 		Client: connected, TrustingClient: trusting, Network: network, Key: key, Rows: rows, JournalPath: p.resultsPath + journalSuffix,
-		CSVPath: p.csvPath, StateDirectory: p.stateDirectory, IsRepeated: p.isRepeated,
+		CSVPath: p.csvPath, StateDirectory: p.stateDirectory, IsRepeated: p.isRepeated, Predecessor: predecessor,
 		Threshold: p.getThreshold(), ReplacesThreshold: p.command.Flags().Changed("threshold"), Timeout: p.timeout, ReportProgress: bar.drawProgress,
 	})
 	if err != nil {
@@ -139,6 +145,18 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 		return fmt.Errorf("%w\nnothing was sent", err)
 	}
 	return p.reportResults(job, err)
+}
+
+// loadPredecessor returns nil without --seal.
+func (p *bulkPayment) loadPredecessor() (*bulkpay.Predecessor, error) {
+	if p.sealPath == "" {
+		return nil, nil
+	}
+	seal, err := p.loadLastSeal(p.sealPath)
+	if err != nil {
+		return nil, err
+	}
+	return &bulkpay.Predecessor{ChainID: seal.ChainID, ResolveTransfer: func(signed client.Transfer) client.Result { return resolveTransferWithSeal(seal, signed) }}, nil
 }
 
 // resolveResultsPath follows symbolic links, so that every name of the results file has the same journal.

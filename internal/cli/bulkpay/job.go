@@ -24,7 +24,7 @@ const (
 	batchRetryDelay = 2 * time.Second
 )
 
-// Config describes a Job. Every field but the flags is required.
+// Config describes a Job. Every field but the flags and Predecessor is required.
 type Config struct {
 	Client *client.Client
 	// TrustingClient has SkipProofs. It looks up the recipients of amounts below the minimum balance, where a false response costs one fee.
@@ -33,6 +33,8 @@ type Config struct {
 	Key            *client.Key
 	Rows           []Row
 	JournalPath    string
+	// Predecessor allows a journal of that chain, which then moves to Network.
+	Predecessor *Predecessor
 	// CSVPath is the file of Rows, and StateDirectory holds the records of all payrolls of this user.
 	CSVPath, StateDirectory string
 	// IsRepeated allows the rows of a CSV file that an earlier journal has paid completely.
@@ -66,9 +68,13 @@ type Job struct {
 // OpenJob locks and reads the journal. It fails if that is of other rows, another key or another chain,
 // if it is an outdated copy, or if another journal has these payments.
 func OpenJob(config Config) (*Job, error) {
+	var predecessorIDs []client.Hash
+	if config.Predecessor != nil {
+		predecessorIDs = append(predecessorIDs, config.Predecessor.ChainID)
+	}
 	opened, records, err := openJournal(config.JournalPath, journalIdentity{
 		ChainID: config.Network.ChainID, Sender: config.Key.GetPublicKey(), RowsHash: hashRows(config.Rows), RowCount: uint32(len(config.Rows)),
-	})
+	}, predecessorIDs...)
 	if err != nil {
 		return nil, err
 	}
@@ -81,10 +87,15 @@ func OpenJob(config Config) (*Job, error) {
 	if job.registry, err = openRegistry(&config, opened); err != nil {
 		return nil, errors.Join(err, opened.closeFile())
 	}
-	if len(job.selectRows(hasNoResult)) != 0 {
-		if err := job.registry.admitJournal(config.IsRepeated); err != nil {
-			return nil, errors.Join(err, job.Close())
-		}
+	isOfPredecessor := opened.header.Identity.ChainID != config.Network.ChainID
+	if isOfPredecessor || len(job.selectRows(hasNoResult)) != 0 {
+		err = job.registry.admitJournal(config.IsRepeated)
+	}
+	if isOfPredecessor && err == nil {
+		err = job.moveToSuccessor()
+	}
+	if err != nil {
+		return nil, errors.Join(err, job.Close())
 	}
 	return job, nil
 }
@@ -98,7 +109,11 @@ func (j *Job) MarkFinished() error { return j.registry.markFinished() }
 // HasStarted reports whether any run may have sent a transfer.
 func (j *Job) HasStarted() bool { return !j.journal.isEmpty() }
 
-func (j *Job) isFinal(state *record) bool   { return state.Threshold >= j.Threshold }
+// isFinal holds at any threshold for a row of an exported chain, whose transfer would pay it again on the successor.
+func (j *Job) isFinal(state *record) bool {
+	return state.Threshold >= j.Threshold || j.journal.hasEndedChain(state)
+}
+
 func (j *Job) isPending(state *record) bool { return !isUnsigned(state) && !j.isFinal(state) }
 func hasNoResult(state *record) bool        { return state.Threshold == 0 }
 func isUnsigned(state *record) bool         { return state.ExpiresAt == 0 }
@@ -229,18 +244,12 @@ func (j *Job) submitBatch(ctx context.Context, indexes []int, transfers []client
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	for position, index := range indexes {
-		result, state := &results[position], &j.records[index]
+		result := &results[position]
 		if !result.IsTerminal() {
 			j.reasons[index] = result.Reason
 		}
 		switch {
-		case result.Status == client.StatusFinal:
-			state.Outcome, state.Threshold, state.Height, state.TimeMillis, state.Fee = result.Outcome, result.Threshold, result.Height, result.Time.UnixMilli(), result.Fee
-			j.journal.appendRecord(state)
-			j.finalCount++
-		case result.Status == client.StatusExpired:
-			*state = record{RowIndex: uint32(index)}
-			j.journal.appendRecord(state)
+		case j.recordResult(index, result):
 		case err == nil && result.Reason == client.ReasonPruned:
 			err = fmt.Errorf("the nodes have pruned the result of line %d; add an archive as --node", j.Rows[index].Line)
 		case err == nil:
@@ -251,13 +260,29 @@ func (j *Job) submitBatch(ctx context.Context, indexes []int, transfers []client
 	return err
 }
 
+// recordResult appends the record for a final or expired result of the row at index. It reports whether result is one.
+func (j *Job) recordResult(index int, result *client.Result) bool {
+	state := &j.records[index]
+	switch result.Status {
+	case client.StatusFinal:
+		state.Outcome, state.Threshold, state.Height, state.TimeMillis, state.Fee = result.Outcome, result.Threshold, result.Height, result.Time.UnixMilli(), result.Fee
+		j.finalCount++
+	case client.StatusExpired:
+		*state = record{RowIndex: uint32(index)}
+	default:
+		return false
+	}
+	j.journal.appendRecord(state)
+	return true
+}
+
 // GetResult returns what is known about the row at index. A row that is not final has StatusUnknown,
 // even if it has no transfer, because a later run can pay it and be killed before it reports that.
 func (j *Job) GetResult(index int) client.Result {
 	state, result := &j.records[index], client.Result{Status: client.StatusUnknown, Reason: j.reasons[index]}
 	if !isUnsigned(state) {
 		result.Transfer = j.buildTransfer(index)
-		result.ID = result.Transfer.ComputeID(j.Network.ChainID)
+		result.ID = result.Transfer.ComputeID(j.journal.getChainID(state))
 	}
 	if j.isFinal(state) {
 		result.Status, result.Outcome, result.Threshold, result.Height = client.StatusFinal, state.Outcome, state.Threshold, state.Height

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -72,6 +73,8 @@ type journal struct {
 	lock   *flock.Flock
 	file   journalFile
 	header journalHeader
+	// endedChainIDs has the chain of each row that became final on an exported chain, from which the journal has moved to that of header.
+	endedChainIDs map[uint32]*client.Hash
 	// uncommitted holds the encoded records that the next commit writes.
 	uncommitted []byte
 	// commitErr fails every commit after a failed one, because a second sync can succeed although the data is lost.
@@ -79,7 +82,8 @@ type journal struct {
 }
 
 // openJournal locks the journal at path, which it creates if necessary, and returns the last record of each row.
-func openJournal(path string, identity journalIdentity) (*journal, []record, error) {
+// The journal can also be of one of predecessorIDs.
+func openJournal(path string, identity journalIdentity, predecessorIDs ...client.Hash) (*journal, []record, error) {
 	lock := flock.New(path)
 	if isLocked, err := lock.TryLock(); err != nil {
 		return nil, nil, fmt.Errorf("open the journal: %w", err)
@@ -91,7 +95,7 @@ func openJournal(path string, identity journalIdentity) (*journal, []record, err
 		return nil, nil, errors.Join(fmt.Errorf("open the journal: %w", err), lock.Close())
 	}
 	opened := &journal{path: path, lock: lock, file: file}
-	records, err := opened.readRecords(identity)
+	records, err := opened.readRecords(identity, predecessorIDs...)
 	if err == nil {
 		// The previous run may have been killed between a write and its sync.
 		err = errors.Join(file.Sync(), fileio.SyncDirectory(filepath.Dir(path)))
@@ -102,7 +106,7 @@ func openJournal(path string, identity journalIdentity) (*journal, []record, err
 	return opened, records, nil
 }
 
-func (j *journal) readRecords(identity journalIdentity) ([]record, error) {
+func (j *journal) readRecords(identity journalIdentity, predecessorIDs ...client.Hash) ([]record, error) {
 	const damageAdvice = "restore it, or find the paid rows with `bulrush history` once the expiry window has passed"
 	encoded := make([]byte, headerSize+1)
 	readCount, err := j.file.ReadAt(encoded, 0)
@@ -120,15 +124,23 @@ func (j *journal) readRecords(identity journalIdentity) ([]record, error) {
 		j.header = journalHeader{Magic: journalMagic, Identity: identity}
 		return records, nil
 	}
+	if slices.Contains(predecessorIDs, j.header.Identity.ChainID) {
+		identity.ChainID = j.header.Identity.ChainID
+	}
 	if err := j.header.Identity.checkRerun(identity); err != nil {
 		return nil, err
 	}
 	checksum := crc32.NewIEEE()
 	body := bufio.NewReader(io.TeeReader(io.NewSectionReader(j.file, int64(headerSize), int64(j.header.RecordCount)*int64(recordSize)), checksum))
+	encoded = make([]byte, recordSize)
 	for range j.header.RecordCount {
-		var decoded record
-		if err = binary.Read(body, binary.BigEndian, &decoded); err != nil {
+		if _, err = io.ReadFull(body, encoded); err != nil {
 			break
+		}
+		var decoded record
+		if _, _ = binary.Decode(encoded, binary.BigEndian, &decoded); decoded.RowIndex == chainEndIndex { // The buffer is large enough.
+			j.endChain(client.Hash(encoded[binary.Size(decoded.RowIndex):]), records)
+			continue
 		}
 		if decoded.RowIndex >= identity.RowCount {
 			return nil, errors.New("a record is damaged; " + damageAdvice)
@@ -145,7 +157,7 @@ func (i journalIdentity) checkRerun(rerun journalIdentity) error {
 	const advice = "to complete those payments. Another --out with another file pays every row again"
 	switch {
 	case i.ChainID != rerun.ChainID:
-		return fmt.Errorf("it has transfers for chain %s, but this is chain %s; use the first chain %s", i.ChainID, rerun.ChainID, advice)
+		return fmt.Errorf("it has transfers for chain %s, but this is chain %s; use the first chain, or pass the --seal of its export at its successor, %s", i.ChainID, rerun.ChainID, advice)
 	case i.Sender != rerun.Sender:
 		return fmt.Errorf("it has transfers from the key %s, but --key is %s; use the first key %s", i.Sender, rerun.Sender, advice)
 	case i != rerun:

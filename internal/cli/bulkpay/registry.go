@@ -184,6 +184,7 @@ func (r *registry) recordJournal() (err error) {
 	if r.current.ID, err = r.journal.readID(); err != nil {
 		return err
 	}
+	r.current.ChainID = r.journal.header.Identity.ChainID
 	r.current.RecordCount, r.current.RecordsChecksum = r.journal.header.RecordCount, r.journal.header.RecordsChecksum
 	if index := r.findCurrentIndex(); index >= 0 {
 		r.content.Journals[index] = r.current

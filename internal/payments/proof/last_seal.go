@@ -27,6 +27,13 @@ type LastSeal struct {
 	Fees []uint64
 	// Blocks end with the exported one. No node of the chain may be able to prove them.
 	Blocks []SealedBlock
+
+	positions map[chain.Hash]outcomePosition
+}
+
+type outcomePosition struct {
+	block *SealedBlock
+	index int
 }
 
 // SealedBlock has the ordered transfers of one of the last blocks of an export.
@@ -71,20 +78,29 @@ func (s *LastSeal) LookupTransfer(expiresAt uint64, id chain.Hash) (isCovered, i
 	key := transfer.Key{ExpiresAt: expiresAt, ID: id}
 	for index := range s.Blocks {
 		if segment := s.Blocks[index].Segment; segment != nil && segment.Contains(key) {
-			return true, slices.Contains(segment.Keys, key)
+			return true, hasKey(segment.Keys, key)
 		}
 	}
-	return s.Contains(key), slices.Contains(s.Keys, key)
+	return s.Contains(key), hasKey(s.Keys, key)
 }
 
-// FindOutcome returns the block that has the transfer with id and its index there, or nil.
+func hasKey(ascendingKeys []transfer.Key, key transfer.Key) bool {
+	_, found := slices.BinarySearchFunc(ascendingKeys, key, transfer.CompareKeys)
+	return found
+}
+
+// FindOutcome returns the block that has the transfer with id and its index there, or nil. The first call indexes s.Blocks.
 func (s *LastSeal) FindOutcome(id chain.Hash) (*SealedBlock, int) {
-	for blockIndex := range s.Blocks {
-		if index := slices.Index(s.Blocks[blockIndex].IDs, id); index >= 0 {
-			return &s.Blocks[blockIndex], index
+	if s.positions == nil {
+		s.positions = map[chain.Hash]outcomePosition{}
+		for blockIndex := range slices.Backward(s.Blocks) {
+			for index, id := range slices.Backward(s.Blocks[blockIndex].IDs) {
+				s.positions[id] = outcomePosition{&s.Blocks[blockIndex], index}
+			}
 		}
 	}
-	return nil, 0
+	position := s.positions[id]
+	return position.block, position.index
 }
 
 // WriteFile writes the contents of a seal file.
