@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -166,6 +167,11 @@ func (h *host) prepareRun() error {
 		if err := h.removeOldOutput(); err != nil {
 			return err
 		}
+	}
+	// The validators need this memory as page cache for their ledgers.
+	if h.plan.Placement.IsDistributed && share.ClientIndex < 0 && h.plan.GetArchive().Host != h.options.HostIndex {
+		run.Book.ReleaseAddresses()
+		debug.FreeOSMemory()
 	}
 	h.run, h.recorder = run, record.NewRecorder(run, h.options.HostIndex)
 	if h.StartTime != 0 {

@@ -99,6 +99,9 @@ func loadKeyedAddresses(workload *Workload, keyed *keyedAccounts, file AccountsF
 	return book, nil
 }
 
+// ReleaseAddresses frees 32 bytes per key. GetAddress then derives each, which suits a host that needs few.
+func (b *AddressBook) ReleaseAddresses() { b.keyedAddresses = nil }
+
 // GetAddress returns the address of a Submission's Sender or Recipient.
 func (b *AddressBook) GetAddress(account int) chain.PublicKey {
 	if account == TreasuryAccount {
@@ -107,8 +110,10 @@ func (b *AddressBook) GetAddress(account int) chain.PublicKey {
 	if account >= b.workload.AccountCount {
 		return b.workload.GetNewAddress(account - b.workload.AccountCount)
 	}
-	if position, isKeyed := b.keyed.findPosition(account); isKeyed {
+	if position, isKeyed := b.keyed.findPosition(account); isKeyed && b.keyedAddresses != nil {
 		return b.keyedAddresses[position]
+	} else if isKeyed {
+		return b.workload.DeriveAccountKey(account).GetPublicKey()
 	}
 	return deriveSeed(b.workload.Seed, "recipient", account)
 }

@@ -34,6 +34,12 @@ func TestOnlySendersHaveKeysBeyondTheBusiestRanks(t *testing.T) {
 			t.Fatalf("the sender of rank %d has balance %d, expected %d", rank, balance, getGenesisBalance(rank))
 		}
 	}
+	book.ReleaseAddresses()
+	for account := range accounts {
+		if address := book.GetAddress(account); address != accounts[account].Address {
+			t.Fatalf("account %d has the derived address %s, expected %s", account, address, accounts[account].Address)
+		}
+	}
 	payment, _ := workload.FindWalletPayment()
 	senders := []int{payment.Sender}
 	for index := range workload.Len() {
