@@ -22,6 +22,8 @@ const (
 	// One retry delay after a refusal, a node gets one in probeDivisor more transfers than
 	// it held then. That excess grows about eight times in each further delay.
 	probeDivisor = 8
+	// Whatever it has refused, a node gets pooledBlockCount times what the last block took from it, so a pool that runs empty is soon refilled.
+	pooledBlockCount = 2
 	// The network counts as overloaded for blockedDuration after no node had space for the backlog.
 	blockedDuration = 500 * time.Millisecond
 )
@@ -30,10 +32,27 @@ const (
 type nodeWindow struct {
 	attemptCount, size int
 	timedOutAt         time.Time
-	// At refusedAt the node lacked capacity, held heldCount transfers, and asked for a wait of retryDelay.
+	// At refusedAt the node lacked capacity, and asked for a wait of retryDelay. heldCount was then countUnreported.
 	refusedAt  time.Time
 	heldCount  int
 	retryDelay time.Duration
+	// reportedCount of the attempts have a provisional result. takenCount of those results were for takenHeight, the last.
+	reportedCount, takenCount int
+	takenHeight               Height
+}
+
+// countUnreported returns the number of attempts that may still wait for a block. If the others also kept
+// their space, the node's pool would run empty whenever proofs are late.
+func (w *nodeWindow) countUnreported() int { return w.attemptCount - w.reportedCount }
+
+// recordProvisionalResult follows the first one of an attempt. A false one gains a node nothing beyond size, which only proofs raise.
+func (w *nodeWindow) recordProvisionalResult(height Height) {
+	if height != w.takenHeight {
+		w.takenHeight, w.takenCount = height, 0
+	}
+	w.reportedCount++
+	w.takenCount++
+	w.heldCount = max(w.heldCount, pooledBlockCount*w.takenCount)
 }
 
 // backlogQueue holds the submissions that wait for a node with space. None had any at blockedAt.
@@ -78,11 +97,11 @@ func (w *nodeWindow) hasSpace(next *submission, now time.Time, isOverloaded bool
 	if w.attemptCount >= w.size && (isOverloaded || w.attemptCount >= initialWindow || now.Sub(w.timedOutAt) < maxHedgeDelay) {
 		return false
 	}
-	if w.refusedAt.IsZero() || next.maxRefusals > 0 || w.attemptCount < w.heldCount {
+	if w.refusedAt.IsZero() || next.maxRefusals > 0 || w.countUnreported() < w.heldCount {
 		return true
 	}
 	growth := (math.Exp2(3*float64(now.Sub(w.refusedAt))/float64(w.retryDelay)) - 1) / 7
-	return float64(w.attemptCount+1-w.heldCount) <= float64(1+w.heldCount/probeDivisor)*growth
+	return float64(w.countUnreported()+1-w.heldCount) <= float64(1+w.heldCount/probeDivisor)*growth
 }
 
 func (s *submitter) isOverloaded(now time.Time) bool { return s.backlog.isBlocked(now) }
@@ -90,7 +109,7 @@ func (s *submitter) isOverloaded(now time.Time) bool { return s.backlog.isBlocke
 // recordOverload counts a refusal for lack of capacity. A node that holds transfers keeps its rank, because its share of the blocks follows its use.
 func (s *submitter) recordOverload(refused *attempt, retryAfter time.Duration) {
 	target, window := refused.target, refused.getWindow()
-	window.refusedAt, window.heldCount = time.Now(), window.attemptCount
+	window.refusedAt, window.heldCount = time.Now(), window.countUnreported()
 	window.retryDelay = max(s.retryDelay, min(retryAfter, maxRetryAfter), s.hedging.median/2)
 	if target.countAttempts() == 0 {
 		target.recordSample(s.knownHeight, entryTimes{s.hedging.delay, s.hedging.delay / 3}, s.hedging.median)

@@ -13,10 +13,10 @@ import (
 // A transfer's lifetime begins at its signature, and an overload can last longer than that. So payments wait unsigned,
 // oldest first, and the backlog holds only what refills the nodes' windows. See journal/decisions/backlog-drain.md.
 const (
-	// The backlog may hold as many transfers as are in flight at the nodes, and at least minBacklogLimit.
-	minBacklogLimit = 256
-	// Signing also pauses while the backlog's oldest transfer has waited for maxBacklogWait, or the expiry window divided by maxWaitDivisor.
-	// It pauses if as many transfers as minBacklogLimit have had no result for that long plus one hedge delay.
+	// The backlog may hold half as many transfers as are in flight at the nodes. It may hold minBacklogLimit, unless its
+	// oldest has waited for maxBacklogWait, or for the expiry window divided by maxWaitDivisor.
+	// Signing pauses if minBacklogLimit transfers have had no result for that long plus one hedge delay.
+	minBacklogLimit                = 256
 	maxBacklogWait, maxWaitDivisor = 2 * time.Second, 30
 	// A grant counts as a part of the backlog until a submission follows, or for at most grantLifetime.
 	grantLifetime = 100 * time.Millisecond
@@ -89,11 +89,14 @@ func (s *submitter) countFreeCapacity(now time.Time) int {
 	if s.stats.InFlightCount < minBacklogLimit {
 		s.capacity.lowLoadAt = now
 	}
-	isStalled := min(now.Sub(s.progressAt), now.Sub(s.capacity.lowLoadAt)) > maxWait+s.hedging.delay
-	if oldest := s.backlog.findFirst(math.MaxInt64); isStalled || (oldest != nil && now.Sub(oldest.getStartTime()) > maxWait) {
+	if min(now.Sub(s.progressAt), now.Sub(s.capacity.lowLoadAt)) > maxWait+s.hedging.delay {
 		return 0
 	}
-	return max(minBacklogLimit, s.stats.InFlightCount-s.countBacklogItems()) - s.backlog.Len()
+	limit := 1 + (s.stats.InFlightCount-s.countBacklogItems())/2
+	if oldest := s.backlog.findFirst(math.MaxInt64); oldest == nil || now.Sub(oldest.getStartTime()) <= maxWait {
+		limit = max(limit, minBacklogLimit)
+	}
+	return limit - s.backlog.Len()
 }
 
 // grantCapacity ends the oldest waits for which the backlog has space.

@@ -125,7 +125,10 @@ func (s *submitter) handleProvisionalClaim(claiming *attempt, result *api.Provis
 	if claiming == nil || claiming.provisionalCount == maxProvisionalCount || s.client.skipProofs {
 		return
 	}
-	claiming.provisionalCount++
+	claiming.stream.recordClaim(claiming)
+	if claiming.provisionalCount++; claiming.provisionalCount == 1 {
+		claiming.getWindow().recordProvisionalResult(result.Height)
+	}
 	group := s.addClaim(claiming, &api.Result{Status: StatusFinal, Outcome: result.Outcome, Height: result.Height, Index: result.Index, Inclusion: api.Inclusion{Path: result.Path}})
 	if group != nil && !group.hasEarlyQuery && result.Height <= s.knownHeight+maxProvisionalLead {
 		group.hasEarlyQuery = true

@@ -21,6 +21,8 @@ const (
 	probePeriod     = 32
 	slowProbePeriod = 256
 	probeInterval   = 2 * time.Second
+	// A probe costs its node as much as a batch. Unless it is urgent, there are at most probesPerLatency per median latency.
+	probesPerLatency = 16
 	// urgentProbePeriod replaces both periods while no transfer becomes final or the preferred nodes are too few.
 	urgentProbePeriod = 8
 	// comparedNodeCount is the number of nodes that a client with few senders tries before it stays with one.
@@ -37,8 +39,12 @@ type entryRecord struct {
 	// average is a moving average, if isMeasured is set.
 	average    entryTimes
 	isMeasured bool
+	// sampledMedian is the median latency at the last sample.
+	sampledMedian time.Duration
 	// hasFailed is set from a failure until the next sample.
 	hasFailed bool
+	// isLagging is set while the node reports its transfers later than most others. See compareNodes.
+	isLagging bool
 	// previous is the average before sampledHeight, and sum that of the sampleCount samples at that height.
 	previous, sum entryTimes
 	sampledHeight Height
@@ -50,8 +56,9 @@ type entryRecord struct {
 }
 
 // recordSample moves the averages a quarter of the way to the mean of
-// the samples at height. One height raises them by at most a quarter of maxIncrease.
-func (r *entryRecord) recordSample(height Height, sample entryTimes, maxIncrease time.Duration) {
+// the samples at height. One height raises them by at most a quarter of median, the median latency.
+func (r *entryRecord) recordSample(height Height, sample entryTimes, median time.Duration) {
+	r.average.excess, r.sampledMedian = r.getExcess(median), median
 	if !r.isMeasured {
 		r.average = sample
 	}
@@ -62,10 +69,18 @@ func (r *entryRecord) recordSample(height Height, sample entryTimes, maxIncrease
 	r.sum = entryTimes{r.sum.latency + sample.latency, r.sum.excess + sample.excess}
 	r.sampleCount++
 	updateAverage := func(previous, sum time.Duration) time.Duration {
-		return previous + min(sum/time.Duration(r.sampleCount)-previous, maxIncrease)/4
+		return previous + min(sum/time.Duration(r.sampleCount)-previous, median)/4
 	}
 	r.average = entryTimes{updateAverage(r.previous.latency, r.sum.latency),
 		updateAverage(r.previous.excess, r.sum.excess)}
+}
+
+// getExcess scales the average excess to median. After a rise of the load, every unused node would otherwise seem better than those in use.
+func (r *entryRecord) getExcess(median time.Duration) time.Duration {
+	if r.sampledMedian == 0 {
+		return r.average.excess
+	}
+	return time.Duration(float64(r.average.excess) * float64(median) / float64(r.sampledMedian))
 }
 
 func (r *entryRecord) recordFailure() { r.isMeasured, r.hasFailed = false, true }
@@ -83,8 +98,10 @@ type entrySelector struct {
 	// senderCount and measuredCount count the active senders and the tried nodes at rankedAt.
 	senderCount, measuredCount int
 	// needsNodes is set if failed nodes should return quickly, as after an outage.
-	needsNodes bool
-	routeCount uint64
+	needsNodes             bool
+	routeCount, probeCount uint64
+	// nextProbeAt is the earliest time of a probe that is not urgent.
+	nextProbeAt time.Time
 }
 
 // rankNodes updates the scores and the preferred nodes, unless that was done recently for about as many senders.
@@ -100,13 +117,14 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 		case record.hasFailed:
 			record.score = maxHedgeDelay
 		case isOverloaded && (member.attemptCount > 0 || now.Sub(member.refusedAt) > probeInterval):
-			record.score = 0 // Latencies show the backlog, and a node loses its share of the blocks if its clients leave.
+			// Latencies show the backlog, and a node loses its share of the blocks if its clients leave. So only a large excess counts.
+			record.score = max(0, record.getExcess(median)-median/2)
 		case !record.isMeasured:
 			record.score = median / 6
 		case senderCount < minComparableRoutes:
 			record.score = record.average.latency - median
 		default:
-			record.score = record.average.excess
+			record.score = record.getExcess(median)
 		}
 		if record.isMeasured || record.hasFailed {
 			e.measuredCount++
@@ -162,11 +180,15 @@ func (e *entrySelector) selectPreferred(candidates []*node, maxCount int, aliveA
 }
 
 // selectFirstEntry returns the entry node of a new route.
-func (e *entrySelector) selectFirstEntry(now time.Time, isStalled bool) *node {
+func (e *entrySelector) selectFirstEntry(now time.Time, median time.Duration, isStalled bool) *node {
 	e.routeCount++
-	isAnyProbeDue := e.routeCount%slowProbePeriod == 0 ||
-		((isStalled || e.needsNodes) && e.routeCount%urgentProbePeriod == 0)
-	if isAnyProbeDue || e.routeCount%probePeriod == 0 {
+	isAnyProbeDue := (isStalled || e.needsNodes) && e.routeCount%urgentProbePeriod == 0
+	isProbeDue := !isAnyProbeDue && e.routeCount%probePeriod == 0 && !now.Before(e.nextProbeAt)
+	if isProbeDue {
+		e.probeCount++
+		e.nextProbeAt, isAnyProbeDue = now.Add(median/probesPerLatency), e.probeCount%(slowProbePeriod/probePeriod) == 0
+	}
+	if isAnyProbeDue || isProbeDue {
 		probed := e.takeProbe(now, func(candidate *node) bool {
 			return (isAnyProbeDue || candidate.score <= e.slowScore) && !slices.Contains(e.preferred, candidate)
 		})
@@ -204,7 +226,7 @@ func (e *entrySelector) takeProbe(now time.Time, isEligible func(*node) bool) *n
 // It returns one of excluded only if there is no other node.
 func (e *entrySelector) selectEntry(now, aliveAt time.Time, excluded ...*node) *node {
 	isAlive := func(candidate *node) bool {
-		return !slices.Contains(excluded, candidate) && !candidate.progressAt.Before(aliveAt)
+		return !slices.Contains(excluded, candidate) && !candidate.isLagging && !candidate.progressAt.Before(aliveAt)
 	}
 	if first, second := findUsableNode(e.preferred, now, isAlive), findUsableNode(e.preferred, now, isAlive); first != nil && second != nil {
 		return slices.MinFunc([]*node{first, second}, func(a, b *node) int { return a.attemptCount - b.attemptCount })
@@ -232,8 +254,10 @@ func (s *submitter) joinRoute(joining *submission, now time.Time) {
 	current := s.routes[joining.transfer.Sender]
 	switch {
 	case current == nil:
-		current = &route{entry: s.entries.selectFirstEntry(now, s.isStalled(now)), enteredAt: now}
+		current = &route{entry: s.entries.selectFirstEntry(now, s.hedging.median, s.isStalled(now)), enteredAt: now}
 		s.routes[joining.transfer.Sender] = current
+	case current.entry.isLagging && now.Sub(current.enteredAt) >= s.hedging.median/2:
+		current.entry, current.enteredAt = s.entries.selectEntry(now, time.Time{}, current.entry), now
 	case now.Sub(current.enteredAt) < s.hedging.delay:
 	case current.entry.score > s.entries.slowScore && len(s.entries.preferred) > 0:
 		current.entry, current.enteredAt = s.entries.selectEntry(now, time.Time{}, current.entry), now

@@ -28,6 +28,9 @@ const (
 	maxBatchInterval       = 100 * time.Millisecond
 	batchIntervalsPerHedge = 30
 	maxBatchCount          = 1024
+	// In an overload the client uses more nodes, and each holds several blocks of transfers. A few further ones, which only
+	// test for space, wait for smallBatchIntervalCount intervals. Those that replace a block's results do not.
+	smallBatchIntervalCount = 5
 	// streamIdleTimeout closes a stream that has nothing to send or receive.
 	streamIdleTimeout = time.Minute
 	// maxBatchCallCount limits the open SubmitBatch calls to one node. Over HTTP/1.1, each takes a connection.
@@ -52,8 +55,12 @@ type submitStream struct {
 	// queue holds the unwritten attempts in order, and closed ones that are skipped.
 	queue   []*attempt
 	written map[uint64]*attempt
+	// writtenAt is the time of the last message.
+	writtenAt time.Time
 	// nextTag is that of the next attempt. The attempts below leftTag have left the node while it was silent.
 	nextTag, leftTag uint64
+	// See findUnreported for unreportedTag. The attempts below comparedTag need no hedge for a lag.
+	unreportedTag, comparedTag uint64
 }
 
 func (s *submitter) enqueueAttempt(queued *attempt) {
@@ -177,6 +184,7 @@ func (s *submitter) writeBatches(ctx context.Context, stream *submitStream, call
 		isConnected := new(atomic.Bool)
 		message, interval := s.takeBatch(stream, isConnected)
 		switch call := stream.duplexCall.Load(); {
+		case message == nil && interval > 0:
 		case message == nil:
 			select {
 			case <-stream.wake:
@@ -213,7 +221,7 @@ func (s *submitter) retireStream(stream *submitStream) bool {
 	return stream.target.countAttempts() == 0
 }
 
-// takeBatch moves queued attempts of one threshold into a message, which is nil if there are none, and returns the time until the next.
+// takeBatch moves queued attempts of one threshold into a message, which is nil if there are too few, and returns the time until the next.
 func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) (*bulrushv1.SubmitStreamRequest, time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -223,6 +231,11 @@ func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) (*
 	if len(stream.queue) == 0 {
 		return nil, 0
 	}
+	now, interval := time.Now(), min(max(s.hedging.delay/batchIntervalsPerHedge, minBatchInterval), maxBatchInterval)
+	if !s.isWorthSending(stream, now, interval) {
+		return nil, interval / 2
+	}
+	stream.writtenAt = now
 	head, withPath, withProofs := stream.queue[:min(len(stream.queue), maxBatchCount)], !s.client.skipProofs, s.usesInlineProofs()
 	message := &bulrushv1.SubmitStreamRequest{
 		FirstTag: stream.nextTag, WithPath: withPath, WithSummitProofs: withProofs, WithProvisionalResults: withPath && !withProofs,
@@ -251,7 +264,13 @@ func (s *submitter) takeBatch(stream *submitStream, isConnected *atomic.Bool) (*
 	if len(head) == maxBatchCount {
 		return message, 0
 	}
-	return message, min(max(s.hedging.delay/batchIntervalsPerHedge, minBatchInterval), maxBatchInterval)
+	return message, interval
+}
+
+// isWorthSending reports whether the stream's queue justifies a message now.
+func (s *submitter) isWorthSending(stream *submitStream, now time.Time, interval time.Duration) bool {
+	return !s.isOverloaded(now) || len(s.entries.preferred) <= maxPreferredCount ||
+		len(stream.queue) >= min(stream.target.countAttempts()/probeDivisor, maxBatchCount) || now.Sub(stream.writtenAt) >= smallBatchIntervalCount*interval
 }
 
 // handleMessage returns an error for an invalid message.

@@ -92,6 +92,8 @@ type submitter struct {
 	// progressAt is the time of the last terminal result, and stallHedgeAt that of the last hedge without a suspected node.
 	progressAt, stallHedgeAt time.Time
 	entries                  entrySelector
+	// comparedAt is the time of the last compareNodes.
+	comparedAt time.Time
 	// knownHeight is the highest height of a final result.
 	knownHeight Height
 	// blockTime is the latest time of a result.
@@ -195,6 +197,7 @@ func (s *submitter) sendToEntry(sent *submission, entry *node, now time.Time) {
 func (s *submitter) closeAttempt(closed *attempt) {
 	closed.isClosed = true
 	closed.getWindow().attemptCount--
+	closed.getWindow().reportedCount -= min(closed.provisionalCount, 1)
 	closed.detachFromStream()
 	s.leaveClaimGroup(closed)
 	closed.submission.attempts = slices.DeleteFunc(closed.submission.attempts, func(open *attempt) bool { return open == closed })

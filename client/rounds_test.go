@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+)
+
+const testRoundTime = 100 * time.Millisecond
+
+// roundNetwork orders up to share transfers of each node per round. It reports them provisionally one round later, and proves them after three.
+type roundNetwork struct {
+	*rpctest.Chain
+	share int
+
+	mutex sync.Mutex
+	nodes []*roundNode
+	// No block is proved before proofsResumeAt.
+	proofsResumeAt time.Time
+	provedHeight   Height
+	// orderedCounts has the number of transfers of each round.
+	orderedCounts []int
+}
+
+// roundNode holds three shares beyond those that it has reported. It forwards nothing before resumesAt.
+type roundNode struct {
+	*roundNetwork
+	waiting      []pooledTransfer
+	transitCount int
+	resumesAt    time.Time
+}
+
+type pooledTransfer struct {
+	request *api.SubmitRequest
+	index   int
+	deliver func([]api.Result)
+}
+
+func (n *roundNode) Submit(_ context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	copied := *request
+	copied.Transfers = slices.Clone(request.Transfers)
+	for index := range copied.Transfers {
+		if len(n.waiting)+n.transitCount >= 3*n.share {
+			deliver([]api.Result{{RequestIndex: index, Status: api.StatusRefused, Reason: api.ReasonOverloaded, RetryAfter: 500 * time.Millisecond}})
+			continue
+		}
+		n.waiting = append(n.waiting, pooledTransfer{&copied, index, deliver})
+	}
+}
+
+func (n *roundNetwork) WaitForCommitChain(ctx context.Context, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, error) {
+	for !n.isProved(height) {
+		if err := waitForDuration(ctx, testRoundTime/10); err != nil {
+			return nil, err
+		}
+	}
+	return n.Chain.WaitForCommitChain(ctx, height, threshold, acceptsSummit)
+}
+
+func (n *roundNetwork) isProved(height Height) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return height <= n.provedHeight
+}
+
+func (n *roundNetwork) runRound(ctx context.Context) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	var taken []pooledTransfer
+	var transfers []transfer.Transfer
+	for _, member := range n.nodes {
+		if member.transitCount = 0; !time.Now().Before(member.resumesAt) {
+			member.transitCount = min(len(member.waiting), n.share)
+		}
+		taken, member.waiting = append(taken, member.waiting[:member.transitCount]...), member.waiting[member.transitCount:]
+	}
+	for _, pooled := range taken {
+		transfers = append(transfers, pooled.request.Transfers[pooled.index])
+	}
+	n.Order(transfers...)
+	n.orderedCounts = append(n.orderedCounts, len(taken))
+	go n.reportBlock(ctx, taken, n.GetFinalHeight(1), max(2*testRoundTime, time.Until(n.proofsResumeAt)))
+}
+
+func (n *roundNetwork) reportBlock(ctx context.Context, taken []pooledTransfer, height Height, proofDelay time.Duration) {
+	time.Sleep(testRoundTime)
+	results := make([]api.Result, len(taken))
+	for position, pooled := range taken {
+		final, _ := n.LookupTransfer(ctx, pooled.request.Transfers[pooled.index].ComputeID(n.Network.ChainID), DefaultThreshold, true)
+		final.RequestIndex = pooled.index
+		if results[position] = final; pooled.request.DeliverProvisional != nil {
+			pooled.request.DeliverProvisional([]api.ProvisionalResult{{
+				RequestIndex: pooled.index, Outcome: final.Outcome, Height: final.Height, Index: final.Index, Path: final.Inclusion.Path,
+			}})
+		}
+	}
+	time.Sleep(proofDelay)
+	n.mutex.Lock()
+	n.provedHeight = max(n.provedHeight, height)
+	n.mutex.Unlock()
+	for position, pooled := range taken {
+		pooled.deliver(results[position : position+1])
+	}
+}
+
+func startRoundNetwork(t *testing.T, nodeCount, share int) (*roundNetwork, *Client) {
+	network := &roundNetwork{Chain: rpctest.NewChain(t, "test"), share: share}
+	var backends []api.Backend
+	for range nodeCount {
+		member := &roundNode{roundNetwork: network}
+		network.nodes, backends = append(network.nodes, member), append(backends, member)
+	}
+	client, _ := startClient(t, network.Chain, Config{}, backends...)
+	go func() {
+		for waitForDuration(t.Context(), testRoundTime) == nil {
+			network.runRound(t.Context())
+		}
+	}()
+	return network, client
+}
+
+// offerTransfers submits count transfers of 200 senders, one per interval, and returns their latencies.
+func offerTransfers(t *testing.T, network *roundNetwork, client *Client, count int, interval time.Duration) []time.Duration {
+	var open sync.WaitGroup
+	latencies := make([]time.Duration, count)
+	for index := range count {
+		open.Add(1)
+		start := time.Now()
+		client.SubmitAsync(signTransfer(network.Chain, index%200, uint64(index), 1), SubmitOptions{}, func(result Result) {
+			defer open.Done()
+			if latencies[index] = time.Since(start); result.Status != StatusFinal {
+				t.Errorf("result is %+v, expected final", result)
+			}
+		})
+		time.Sleep(interval)
+	}
+	open.Wait()
+	expectReleased(t, client)
+	return latencies
+}
+
+func TestBlocksStayFullWhileProofsAreLate(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const share, firstRound, roundCount = 5, 40, 20
+		network, client := startRoundNetwork(t, 8, share)
+		time.AfterFunc(firstRound*testRoundTime, func() {
+			network.mutex.Lock()
+			defer network.mutex.Unlock()
+			network.proofsResumeAt = time.Now().Add(6 * testRoundTime)
+		})
+		offerTransfers(t, network, client, 3200, time.Millisecond)
+		network.mutex.Lock()
+		defer network.mutex.Unlock()
+		counts := network.orderedCounts[firstRound : firstRound+roundCount]
+		if capacity := share * len(network.nodes); slices.Min(counts) < capacity*3/4 {
+			t.Errorf("the rounds ordered %v transfers, expected about %d each", counts, capacity)
+		}
+	})
+}
+
+func TestLaggingNodeIsLeftBeforeItsTransfersAreLate(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const pauseAt, interval = 3*time.Second + testRoundTime*9/10, 2 * time.Millisecond
+		network, client := startRoundNetwork(t, 64, 1000)
+		time.AfterFunc(pauseAt, func() {
+			network.mutex.Lock()
+			defer network.mutex.Unlock()
+			busiest := slices.MaxFunc(network.nodes, func(a, b *roundNode) int { return len(a.waiting) - len(b.waiting) })
+			busiest.resumesAt = time.Now().Add(2 * time.Second)
+		})
+		// Without a fault, the latency is up to 4.2 rounds.
+		longest := slices.Max(offerTransfers(t, network, client, 2200, interval)[(pauseAt-testRoundTime)/interval:])
+		if longest < 5*testRoundTime || longest > 8*testRoundTime {
+			t.Errorf("the longest latency is %s, expected 5 to 8 rounds of %s", longest, testRoundTime)
+		}
+	})
+}
