@@ -125,7 +125,6 @@ func (s *submitter) handleProvisionalClaim(claiming *attempt, result *api.Provis
 	if claiming == nil || claiming.provisionalCount == maxProvisionalCount || s.client.skipProofs {
 		return
 	}
-	claiming.stream.recordClaim(claiming)
 	if claiming.provisionalCount++; claiming.provisionalCount == 1 {
 		claiming.getWindow().recordProvisionalResult(result.Height)
 	}

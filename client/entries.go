@@ -43,8 +43,6 @@ type entryRecord struct {
 	sampledMedian time.Duration
 	// hasFailed is set from a failure until the next sample.
 	hasFailed bool
-	// isLagging is set while the node reports its transfers later than most others. See compareNodes.
-	isLagging bool
 	// previous is the average before sampledHeight, and sum that of the sampleCount samples at that height.
 	previous, sum entryTimes
 	sampledHeight Height
@@ -226,7 +224,7 @@ func (e *entrySelector) takeProbe(now time.Time, isEligible func(*node) bool) *n
 // It returns one of excluded only if there is no other node.
 func (e *entrySelector) selectEntry(now, aliveAt time.Time, excluded ...*node) *node {
 	isAlive := func(candidate *node) bool {
-		return !slices.Contains(excluded, candidate) && !candidate.isLagging && !candidate.progressAt.Before(aliveAt)
+		return !slices.Contains(excluded, candidate) && !candidate.progressAt.Before(aliveAt)
 	}
 	if first, second := findUsableNode(e.preferred, now, isAlive), findUsableNode(e.preferred, now, isAlive); first != nil && second != nil {
 		return slices.MinFunc([]*node{first, second}, func(a, b *node) int { return a.attemptCount - b.attemptCount })
@@ -256,8 +254,6 @@ func (s *submitter) joinRoute(joining *submission, now time.Time) {
 	case current == nil:
 		current = &route{entry: s.entries.selectFirstEntry(now, s.hedging.median, s.isStalled(now)), enteredAt: now}
 		s.routes[joining.transfer.Sender] = current
-	case current.entry.isLagging && now.Sub(current.enteredAt) >= s.hedging.median/2:
-		current.entry, current.enteredAt = s.entries.selectEntry(now, time.Time{}, current.entry), now
 	case now.Sub(current.enteredAt) < s.hedging.delay:
 	case current.entry.score > s.entries.slowScore && len(s.entries.preferred) > 0:
 		current.entry, current.enteredAt = s.entries.selectEntry(now, time.Time{}, current.entry), now

@@ -81,7 +81,6 @@ func (q *pacedQueue) findDue(now time.Time) *submission {
 func (s *submitter) serveQueues() {
 	s.mutex.Lock()
 	defer s.unlockAndDeliverResults()
-	s.compareNodes(time.Now())
 	s.sendHedges(time.Now())
 	s.startRetries(time.Now())
 	if s.hasQueueTimer = false; s.stats.InFlightCount > 0 || s.capacity.waiters.Len() > 0 {

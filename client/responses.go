@@ -18,9 +18,6 @@ type failure struct {
 }
 
 func (s *submitter) handleResponse(responded *attempt, response *api.Result) {
-	if response.Status == StatusFinal && responded.submission.sendCount == 1 {
-		responded.stream.recordClaim(responded)
-	}
 	responded.detachFromStream()
 	if response.Status == StatusFinal {
 		s.handleFinalClaim(responded, response)

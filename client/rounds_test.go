@@ -28,12 +28,11 @@ type roundNetwork struct {
 	orderedCounts []int
 }
 
-// roundNode holds three shares beyond those that it has reported. It forwards nothing before resumesAt.
+// roundNode holds three shares beyond those that it has reported.
 type roundNode struct {
 	*roundNetwork
 	waiting      []pooledTransfer
 	transitCount int
-	resumesAt    time.Time
 }
 
 type pooledTransfer struct {
@@ -77,9 +76,7 @@ func (n *roundNetwork) runRound(ctx context.Context) {
 	var taken []pooledTransfer
 	var transfers []transfer.Transfer
 	for _, member := range n.nodes {
-		if member.transitCount = 0; !time.Now().Before(member.resumesAt) {
-			member.transitCount = min(len(member.waiting), n.share)
-		}
+		member.transitCount = min(len(member.waiting), n.share)
 		taken, member.waiting = append(taken, member.waiting[:member.transitCount]...), member.waiting[member.transitCount:]
 	}
 	for _, pooled := range taken {
@@ -127,16 +124,14 @@ func startRoundNetwork(t *testing.T, nodeCount, share int) (*roundNetwork, *Clie
 	return network, client
 }
 
-// offerTransfers submits count transfers of 200 senders, one per interval, and returns their latencies.
-func offerTransfers(t *testing.T, network *roundNetwork, client *Client, count int, interval time.Duration) []time.Duration {
+// offerTransfers submits count transfers of 200 senders, one per interval, and waits for their results.
+func offerTransfers(t *testing.T, network *roundNetwork, client *Client, count int, interval time.Duration) {
 	var open sync.WaitGroup
-	latencies := make([]time.Duration, count)
 	for index := range count {
 		open.Add(1)
-		start := time.Now()
 		client.SubmitAsync(signTransfer(network.Chain, index%200, uint64(index), 1), SubmitOptions{}, func(result Result) {
 			defer open.Done()
-			if latencies[index] = time.Since(start); result.Status != StatusFinal {
+			if result.Status != StatusFinal {
 				t.Errorf("result is %+v, expected final", result)
 			}
 		})
@@ -144,7 +139,6 @@ func offerTransfers(t *testing.T, network *roundNetwork, client *Client, count i
 	}
 	open.Wait()
 	expectReleased(t, client)
-	return latencies
 }
 
 func TestBlocksStayFullWhileProofsAreLate(t *testing.T) {
@@ -166,20 +160,27 @@ func TestBlocksStayFullWhileProofsAreLate(t *testing.T) {
 	})
 }
 
-func TestLaggingNodeIsLeftBeforeItsTransfersAreLate(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		const pauseAt, interval = 3*time.Second + testRoundTime*9/10, 2 * time.Millisecond
-		network, client := startRoundNetwork(t, 64, 1000)
-		time.AfterFunc(pauseAt, func() {
-			network.mutex.Lock()
-			defer network.mutex.Unlock()
-			busiest := slices.MaxFunc(network.nodes, func(a, b *roundNode) int { return len(a.waiting) - len(b.waiting) })
-			busiest.resumesAt = time.Now().Add(2 * time.Second)
-		})
-		// Without a fault, the latency is up to 4.2 rounds.
-		longest := slices.Max(offerTransfers(t, network, client, 2200, interval)[(pauseAt-testRoundTime)/interval:])
-		if longest < 5*testRoundTime || longest > 8*testRoundTime {
-			t.Errorf("the longest latency is %s, expected 5 to 8 rounds of %s", longest, testRoundTime)
+func TestProbesAreLimitedPerLatency(t *testing.T) {
+	nodes := new(nodeSet)
+	for range modelNodeCount {
+		nodes.nodes = append(nodes.nodes, new(node))
+	}
+	selector, start, probeCount := entrySelector{nodes: nodes, preferred: nodes.nodes[:1]}, time.Now(), 0
+	const routeCount = 10_000
+	for index := range time.Duration(routeCount) {
+		if selector.selectFirstEntry(start.Add(index*time.Second/routeCount), time.Second, false) != nodes.nodes[0] {
+			probeCount++
 		}
-	})
+	}
+	if probeCount < probesPerLatency/2 || probeCount > probesPerLatency {
+		t.Errorf("%d routes of one median latency were probes, expected up to %d", probeCount, probesPerLatency)
+	}
+}
+
+func TestExcessFollowsTheMedianLatency(t *testing.T) {
+	var record entryRecord
+	record.recordSample(1, entryTimes{150 * time.Millisecond, 50 * time.Millisecond}, 100*time.Millisecond)
+	if excess := record.getExcess(time.Second); excess != 500*time.Millisecond {
+		t.Errorf("the excess of an unused node is %s at ten times the median latency, expected 500ms", excess)
+	}
 }

@@ -59,8 +59,6 @@ type submitStream struct {
 	writtenAt time.Time
 	// nextTag is that of the next attempt. The attempts below leftTag have left the node while it was silent.
 	nextTag, leftTag uint64
-	// See findUnreported for unreportedTag. The attempts below comparedTag need no hedge for a lag.
-	unreportedTag, comparedTag uint64
 }
 
 func (s *submitter) enqueueAttempt(queued *attempt) {

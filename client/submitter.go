@@ -92,8 +92,6 @@ type submitter struct {
 	// progressAt is the time of the last terminal result, and stallHedgeAt that of the last hedge without a suspected node.
 	progressAt, stallHedgeAt time.Time
 	entries                  entrySelector
-	// comparedAt is the time of the last compareNodes.
-	comparedAt time.Time
 	// knownHeight is the highest height of a final result.
 	knownHeight Height
 	// blockTime is the latest time of a result.
