@@ -129,10 +129,12 @@ func (g *generator) sendAll(ctx context.Context, clientIndex int) {
 // signSubmissions returns the transfers of submissions, which are at indexes of the workload.
 func (g *generator) signSubmissions(indexes []int, submissions []workload.Submission) []workload.SignedSubmission {
 	batch := make([]workload.SignedSubmission, len(indexes))
-	blockTime := time.Unix(max(g.getBlockTime().Unix(), g.proofSeconds.Load()), 0)
+	blockTime := g.getBlockTime()
 	for position, submission := range submissions {
 		original, expiresAt := indexes[position], g.chooseExpiry(submission, blockTime)
-		if g.results[original].ResignCount == 0 {
+		if g.results[original].ResignCount > 0 {
+			expiresAt = g.chooseExpiry(submission, time.Unix(max(blockTime.Unix(), g.proofSeconds.Load()), 0))
+		} else {
 			if submission.Kind == workload.KindReplay {
 				original = submission.Original
 			}
