@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/dag"
@@ -16,6 +17,10 @@ const (
 	payloadGrowthFactor = 3
 	// usualBundleBytesPerValidator is several times the share of one validator in the bundle of a timely round.
 	usualBundleBytesPerValidator, minUsualBundleBytes = 512, 64 << 10
+	// From a median of minLoadedPayloadBytes on, payloads take most of a round.
+	minLoadedPayloadBytes = 128 << 10
+	// From minLargeBroadcastBytes on, a proposal in transit postpones the backup leader.
+	minLargeBroadcastBytes = 512 << 10
 )
 
 // listPayloadSizes returns the payload sizes of up to comparedBlockCount blocks of the era that end in head.
@@ -52,6 +57,21 @@ func (c *Core) IsBroadcastOversized(round chain.Round, leader chain.ValidatorInd
 	slices.Sort(sizes)
 	payloadLimit := max(basePayloadLimit, payloadGrowthFactor*int(sizes[comparedBlockCount/2+1]))
 	return size > payloadLimit+max(minUsualBundleBytes, usualBundleBytesPerValidator*c.validators.Len())
+}
+
+// IsLoaded reports whether the median of the recent payloads is at least minLoadedPayloadBytes.
+func (c *Core) IsLoaded() bool {
+	return c.computePayloadLimit(cmp.Or(c.head, c.graph.Genesis)) >= payloadGrowthFactor*minLoadedPayloadBytes
+}
+
+// HandleShard records a shard, signed by leader, of a proposal of size bytes for round.
+func (c *Core) HandleShard(now time.Duration, round chain.Round, leader chain.ValidatorIndex, size int) {
+	if size < minLargeBroadcastBytes || round != c.round || c.computePayloadLimit(cmp.Or(c.head, c.graph.Genesis)) < minLargeBroadcastBytes {
+		return
+	}
+	if rank := slices.Index(c.leaders, leader); rank >= 0 && !c.IsBroadcastOversized(round, leader, size) {
+		c.pacemaker.RecordLargeBroadcast(now, rank)
+	}
 }
 
 // votesForNewBlock is also true of a proposal without a block that votes for another leader's new last block.

@@ -174,6 +174,9 @@ func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {
 	if result.Verified {
 		r.peers.Work.TryCharge(r.now, key.Leader, rootCost, rootCost)
 		r.scheduleRepair(key)
+		if !key.IsPart && !key.IsWitness {
+			r.core.HandleShard(r.now, key.Round, key.Leader, shard.DataLength)
+		}
 		if mustRelay {
 			r.relayShard(shard, encoded)
 		} else {

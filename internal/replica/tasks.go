@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus"
@@ -105,6 +106,17 @@ func (r *Replica) isSpeculationDue(tasks *consensus.Tasks) bool {
 	}
 }
 
+// computeSpeculationDelay returns the time in which the validators that share a core confirm the same block. That is a smaller
+// part of a round under a load, when a longer delay would leave the slowest machines idle (journal/decisions/saturated-rounds.md).
+func (r *Replica) computeSpeculationDelay() time.Duration {
+	const minLoadedDelay = 25 * time.Millisecond
+	estimate := r.estimator.GetEstimate()
+	if r.core.IsLoaded() {
+		return min(estimate/4, max(estimate/12, minLoadedDelay))
+	}
+	return estimate / 4
+}
+
 func (r *Replica) startPayloadChecks(entries []*payloadEntry) (hasCompleted bool) {
 	runChecks, checks := make([]func() payloadCheck, len(entries)), make([]payloadCheck, len(entries))
 	for index, entry := range entries {
@@ -115,8 +127,7 @@ func (r *Replica) startPayloadChecks(entries []*payloadEntry) (hasCompleted bool
 			checks[index] = runCheck()
 		}
 	}, func() {
-		// Validators that share the core are about to confirm the same block.
-		r.stages.speculateAt = r.now + r.estimator.GetEstimate()/4
+		r.stages.speculateAt = r.now + r.computeSpeculationDelay()
 		for _, check := range checks {
 			// Meanwhile another block may have become final at this height, or the whole payload may have replaced the parts.
 			if entry := check.entry; entry.needsCheck() && check.isJoin == (entry.encoded == nil) && r.payloads.entries[entry.header.ID] == entry {

@@ -121,6 +121,8 @@ type RoundStart struct {
 	LeaderCount, OwnRank int
 	// IsIdle is set if there is nothing to order, so that the leader may wait for Timing.IdleRound.
 	IsIdle bool
+	// IsLoaded is set if the recent payloads are large enough to determine the duration of a round.
+	IsLoaded bool
 	// AbsentCount is the number of inactive validators if this validator is a quorum alone, and else 0.
 	AbsentCount int
 	// MustAwaitPeers is set if this validator is a quorum alone, but needs the units of others. The round then lasts RoundTrip, up to Timing.IdleRound.
@@ -159,6 +161,7 @@ type roundState struct {
 	hasSharedUnits        bool
 	backoff               backoffMode
 	repairState
+	largeBroadcastState
 }
 
 // New returns a pacemaker in round 0. The caller calls EnterRound before AdvanceRound.

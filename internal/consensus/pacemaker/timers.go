@@ -13,6 +13,8 @@ const (
 	upperHedgePercent = 110
 	// maxUncertifiedHedgedRounds is the number of rounds after a certificate in which validators hedge.
 	maxUncertifiedHedgedRounds = 4
+	// minLoadedLevelWait covers the usual stalls of a machine that keeps up.
+	minLoadedLevelWait = 60 * time.Millisecond
 	// roundPerAbsentValidator is the time in which half of a 2 MB/s uplink sends one peer a bundle. A validator
 	// that is a quorum alone waits for nobody, and absent validators cannot return from behind its send queue.
 	roundPerAbsentValidator = 2 * time.Millisecond
@@ -34,6 +36,9 @@ const (
 const (
 	// levelWaitPercent is the wait after a quorum for units that would save a summit level, and so a round.
 	levelWaitPercent = 50
+	// loadedLevelWaitPercent replaces it under a load, down to minLoadedLevelWait. Later units
+	// come from saturated machines, which would set the pace of all (journal/decisions/saturated-rounds.md).
+	loadedLevelWaitPercent = 20
 	// marginWaitPercent is the wait after a quorum for units that only make such a loss less likely.
 	marginWaitPercent = 15
 	// backupWaitPercent is the shortest collection of a backup leader, in which the forwarded entries arrive.
@@ -98,7 +103,7 @@ func (p *Pacemaker) getHedgeTime() time.Duration {
 		p.certifiedRound == 0 || p.start.Round > p.certifiedRound+maxUncertifiedHedgedRounds {
 		return NoDeadline
 	}
-	return p.enteredAt + p.hedgeDelay
+	return max(p.enteredAt, p.largeBroadcastAt) + p.hedgeDelay
 }
 
 // getShareTime does not apply to round 1, whose units confirm no proposal.
@@ -181,7 +186,7 @@ func (p *Pacemaker) getTurnTime(progress *Progress) time.Duration {
 		earlierTurnCount++
 	}
 	return max(p.enteredAt+minRound, p.collectingAt+p.scaleEstimate(backupWaitPercent),
-		p.quorumAt+p.getTurnsDuration(earlierTurnCount), p.repairTurnEnd)
+		p.quorumAt+p.getTurnsDuration(earlierTurnCount), p.repairTurnEnd, p.broadcastTurnEnd)
 }
 
 // getUnitWait returns how long after its quorum a collector waits for the missing units of tally.
@@ -190,7 +195,11 @@ func (p *Pacemaker) getUnitWait(tally *Tally) time.Duration {
 	savesLevel := quorums.CountLevels(tally.Expected) < quorums.CountLevels(tally.Arrived) ||
 		quorums.CountLevels(tally.Previous) < quorums.CountLevels(tally.Repeated)
 	if savesLevel || (tally.OrphansHead && tally.Arrived < tally.Expected) {
-		return min(p.scaleEstimate(levelWaitPercent), p.GetTimeout()/4)
+		wait := min(p.scaleEstimate(levelWaitPercent), p.GetTimeout()/4)
+		if !p.start.IsLoaded || tally.OrphansHead {
+			return wait
+		}
+		return min(wait, max(p.scaleEstimate(loadedLevelWaitPercent), minLoadedLevelWait))
 	}
 	// The next leader needs the same validators again, so a margin spares it the wait for the slowest of them.
 	required := quorums.GetRequiredWeight(tally.Active)

@@ -27,9 +27,10 @@ func newTranscript() *transcript {
 
 // TestTranscripts runs the files in testdata; -rewrite updates their output. The commands are:
 //
-//	enter [round=N] [rank=N] [leaders=N] [absent=N] [rtt=MS] [idle] enters a round, with empty progress
+//	enter [round=N] [rank=N] [leaders=N] [absent=N] [rtt=MS] [idle] [loaded] enters a round, with empty progress
 //	wait for=D [PROGRESS]   follows the deadlines for D, or until the validator must sign
 //	witness-step            calls RecordWitnessStep
+//	large-broadcast [rank=N]   calls RecordLargeBroadcast
 //	confirm [rank=N]        calls RecordExchange
 //	rounds count=N [PROGRESS]   leads N rounds and prints their durations
 //	samples ms=(N, ...)     adds samples and prints the timeout after each
@@ -62,7 +63,7 @@ func (s *transcript) runCommand(t *testing.T, command *datadriven.TestData) stri
 		s.EnterRound(s.now, RoundStart{
 			Round:       chain.Round(readInteger(t, command, "round", int(s.GetRound())+1)),
 			LeaderCount: leaderCount, OwnRank: readInteger(t, command, "rank", leaderCount),
-			AbsentCount: readInteger(t, command, "absent", 0), IsIdle: command.HasArg("idle"),
+			AbsentCount: readInteger(t, command, "absent", 0), IsIdle: command.HasArg("idle"), IsLoaded: command.HasArg("loaded"),
 			RoundTrip: time.Duration(readInteger(t, command, "rtt", 0)) * time.Millisecond,
 		})
 	case "wait":
@@ -71,6 +72,8 @@ func (s *transcript) runCommand(t *testing.T, command *datadriven.TestData) stri
 		s.followDeadlines(s.now+duration, &output)
 	case "witness-step":
 		s.RecordWitnessStep(s.now, 0)
+	case "large-broadcast":
+		s.RecordLargeBroadcast(s.now, readInteger(t, command, "rank", 0))
 	case "confirm":
 		isLate := s.RecordExchange(s.now, readInteger(t, command, "rank", 0))
 		fmt.Fprintf(&output, "late=%t timeout=%s", isLate, s.GetTimeout())
