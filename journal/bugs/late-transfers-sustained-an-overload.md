@@ -17,4 +17,4 @@ A resend or a look-up of a final transfer had the same mistake on a smaller scal
 `TestTransferOfAMissingBlockIsNeverCalledExpired` expected `pruned` for a transfer that no block had ordered. The stored seal now proves its expiry, so the test requires that, and repeats its earlier assertions without the seal.
 `TestProofsFromMemoryAndFromBlocksAreValid` lost its assertion on the removed cache, and also covers stored seals.
 
-**What remains.** `GetProof` returns the transfer itself, so it still decodes one block. A backlog of more than 30 s in one client still expires there, which is a fault of the client's queue and not of the nodes.
+**What remains.** `GetProof` returns the transfer itself, so it still decodes one block. The client's queue had [a fault of its own](backlog-expired-in-the-client.md).
