@@ -18,6 +18,8 @@ type workerSet struct {
 	// doneSignal wakes the loop after each job.
 	doneSignal chan struct{}
 	goroutines sync.WaitGroup
+	// runInlineJob is a replica.InlineWorker.RunJob.
+	runInlineJob func(work func())
 }
 
 // worker implements replica.Worker with one goroutine.
@@ -35,7 +37,7 @@ func newWorkerSet() *workerSet { return &workerSet{doneSignal: make(chan struct{
 func (s *workerSet) startWorker() replica.Worker {
 	// On one CPU, other goroutines run at each handoff and delay the own unit (journal/decisions/core-effects.md).
 	if runtime.GOMAXPROCS(0) == 1 {
-		return replica.InlineWorker{}
+		return replica.InlineWorker{RunJob: s.runInlineJob}
 	}
 	started := &worker{jobs: make(chan func(), maxQueuedJobs), results: make(chan struct{}, maxQueuedJobs)}
 	s.workers = append(s.workers, started)

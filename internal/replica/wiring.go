@@ -37,14 +37,21 @@ func (r *Replica) NewCatchUpServer() *catchup.Server {
 }
 
 // InlineWorker runs each job on the replica's goroutine.
-type InlineWorker struct{}
+type InlineWorker struct {
+	// RunJob, if set, calls work. Meanwhile one other goroutine at a time may call Replica.HandleLeaderShard.
+	RunJob func(work func())
+}
 
 // NewInlineWorker is a Config.NewWorker.
 func NewInlineWorker() Worker { return InlineWorker{} }
 
 // Start implements Worker.
-func (InlineWorker) Start(work func()) (hasReturned bool) {
-	work()
+func (w InlineWorker) Start(work func()) (hasReturned bool) {
+	if w.RunJob != nil {
+		w.RunJob(work)
+	} else {
+		work()
+	}
 	return true
 }
 
