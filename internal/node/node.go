@@ -105,7 +105,6 @@ type node struct {
 	catchUpServer *catchup.Server
 	rpcHandler    *rpc.Handler
 	workers       *workerSet
-	jobGate       jobGate
 	profiler      *stageProfiler
 	turns         *turnCounter
 	events        eventLog
@@ -218,7 +217,7 @@ func (n *node) openMesh() (err error) {
 		FindAddress: n.addressBook.findAddress, Version: GetVersion(),
 		EncodeEpochs: func(earlier chain.Epoch) []byte { return replica.EncodeEpochs(n.home.Epochs, earlier) },
 		MaxObservers: n.home.Config.Peers.MaxObservers, ComputeResponseAllowance: catchup.ComputeResponseAllowance, Logger: n.logger,
-		ReservedObservers: n.home.Config.Peers.ReservedObservers, TryHandleMessage: n.relayDuringJob,
+		ReservedObservers: n.home.Config.Peers.ReservedObservers,
 	}
 	for _, upstream := range n.home.Config.Peers.Upstreams {
 		meshConfig.Upstreams = append(meshConfig.Upstreams, mesh.Upstream(upstream))
@@ -309,7 +308,6 @@ func (n *node) openReplica(ctx context.Context) error {
 	observerWork := newObserverWorkQueue()
 	replicaConfig.QueueObserverWork, n.services = observerWork.queueWork, append(n.services, observerWork.runJobs)
 	n.workers = newWorkerSet()
-	n.workers.runInlineJob = n.jobGate.runJob
 	replicaConfig.NewWorker = n.workers.startWorker
 	if n.replica, err = replica.Open(replicaConfig, n.getTime()); err != nil {
 		return errors.Join(err, n.workers.Close())

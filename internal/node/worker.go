@@ -18,8 +18,6 @@ type workerSet struct {
 	// doneSignal wakes the loop after each job.
 	doneSignal chan struct{}
 	goroutines sync.WaitGroup
-	// runInlineJob is a replica.InlineWorker.RunJob.
-	runInlineJob func(work func())
 }
 
 // worker implements replica.Worker with one goroutine.
@@ -37,7 +35,7 @@ func newWorkerSet() *workerSet { return &workerSet{doneSignal: make(chan struct{
 func (s *workerSet) startWorker() replica.Worker {
 	// On one CPU, other goroutines run at each handoff and delay the own unit (journal/decisions/core-effects.md).
 	if runtime.GOMAXPROCS(0) == 1 {
-		return replica.InlineWorker{RunJob: s.runInlineJob}
+		return replica.InlineWorker{}
 	}
 	started := &worker{jobs: make(chan func(), maxQueuedJobs), results: make(chan struct{}, maxQueuedJobs)}
 	s.workers = append(s.workers, started)

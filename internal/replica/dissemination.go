@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
@@ -137,17 +136,6 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, redundancy
 	for _, index := range r.distances.topology.OrderByPath(r.self, nextLeader, relays) {
 		r.sendRoundMessage(shards[index%len(shards)], relays[index])
 	}
-}
-
-// HandleLeaderShard is HandleMessage for a shard of the current era that peer, its leader, has sent.
-// For any other message it does nothing and returns false. Advance returns any error.
-func (r *Replica) HandleLeaderShard(now time.Duration, peer transport.PeerID, encoded []byte) (isHandled bool) {
-	if !r.isRunning || !r.AcceptsMessages() || encoded[0] != wire.KindShard || broadcast.ReadEra(encoded) != r.era ||
-		transport.PeerID(broadcast.ReadLeader(encoded)) != peer {
-		return false
-	}
-	r.recordFailure(r.HandleMessage(now, peer, encoded))
-	return true
 }
 
 func (r *Replica) handleShard(peer chain.ValidatorIndex, encoded []byte) {

@@ -37,21 +37,14 @@ func (r *Replica) NewCatchUpServer() *catchup.Server {
 }
 
 // InlineWorker runs each job on the replica's goroutine.
-type InlineWorker struct {
-	// RunJob, if set, calls work. Meanwhile one other goroutine at a time may call Replica.HandleLeaderShard.
-	RunJob func(work func())
-}
+type InlineWorker struct{}
 
 // NewInlineWorker is a Config.NewWorker.
 func NewInlineWorker() Worker { return InlineWorker{} }
 
 // Start implements Worker.
-func (w InlineWorker) Start(work func()) (hasReturned bool) {
-	if w.RunJob != nil {
-		w.RunJob(work)
-	} else {
-		work()
-	}
+func (InlineWorker) Start(work func()) (hasReturned bool) {
+	work()
 	return true
 }
 

@@ -79,9 +79,6 @@ type Config struct {
 	// OnAddress, if set, is called when a validator has advertised a new address.
 	// It must not block.
 	OnAddress func(validator chain.ValidatorIndex, address string)
-	// TryHandleMessage, if set, gets each live message of a validator on the goroutine that has read it.
-	// If it returns true, the message does not enter Mesh.Live.
-	TryHandleMessage func(peer transport.PeerID, message []byte) (isHandled bool)
 	// MaxObservers limits the observers that are connected to this node, apart from those with a key in ReservedObservers.
 	MaxObservers      int
 	ReservedObservers []chain.PublicKey

@@ -215,17 +215,7 @@ func (r *frameReader) deliverMessage(lane transport.Lane, inbox *Inbox, message 
 		inbox = r.mesh.Requests
 	}
 	r.link.peer.receivedCount.Add(1)
-	if inbox == r.mesh.Live && r.tryHandleMessage(entry.data) {
-		entry.pool.releaseBytes(len(entry.data))
-		return
-	}
 	inbox.pushMessage(r.link, entry)
-}
-
-// tryHandleMessage, like Inbox.pushMessage, delivers nothing from a connection that is no longer current.
-func (r *frameReader) tryHandleMessage(message []byte) bool {
-	tryHandle, sender := r.mesh.config.TryHandleMessage, r.link.peer
-	return tryHandle != nil && sender.isValidator && sender.connection.Load() == r.link && tryHandle(sender.id, message)
 }
 
 // pauseReading runs wait and accounts for the time as a pause that this node caused.

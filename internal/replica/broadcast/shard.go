@@ -184,14 +184,6 @@ func ReadEra(message []byte) chain.Era {
 	return chain.Era(reader.ReadUint64())
 }
 
-// ReadLeader returns the leader that a shard names.
-func ReadLeader(message []byte) chain.ValidatorIndex {
-	const leaderOffset = 14
-	reader := codec.NewReader(message)
-	reader.ReadBytes(leaderOffset)
-	return chain.ValidatorIndex(reader.ReadUint16() &^ (witnessFlag | partFlag))
-}
-
 // DecodeShard parses message, and hashes only its header. The shard aliases message.
 func DecodeShard(network *chain.Network, message []byte) (*Shard, error) {
 	reader := codec.NewReader(message)
