@@ -103,7 +103,7 @@ func (r *Replica) buildWithParts(request *consensus.BuildRequest, maxBytes int) 
 		}
 		if !stored.isChecked {
 			stored.isChecked = true
-			payload, err := r.config.Application.ValidatePayload(stored.encoded)
+			payload, err := r.config.Application.ValidatePart(stored.encoded)
 			r.completePartCheck(stored, payload, err)
 		}
 		if stored.payload != nil && r.isPartUsable(stored, request, payloads) {

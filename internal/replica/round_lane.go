@@ -16,6 +16,8 @@ const (
 	// minDatagramMargin is the least result of computeQuorumMargin for datagrams. An overload makes some validators
 	// lag, so a higher one would select the more expensive lane and code when the processors are saturated.
 	minDatagramMargin = 1.0 / 24
+	// Until the end of round lastUninformedRound, a validator may hold no bundle of its era, and so cannot compute the margin.
+	lastUninformedRound = 2
 )
 
 // laneState detects the loss of datagrams. After rounds in which they worked, a timeout usually has a bad leader
@@ -23,6 +25,8 @@ const (
 type laneState struct {
 	datagramUnitCount int
 	pausedUntil       time.Duration
+	// marginEra is one above the era of the last own unit after lastUninformedRound if that had minDatagramMargin, and otherwise 0.
+	marginEra chain.Era
 }
 
 func (s *laneState) recordTimeout(now time.Duration) {
@@ -34,6 +38,11 @@ func (s *laneState) recordTimeout(now time.Duration) {
 
 // recordOwnUnit precedes the sending of a new unit.
 func (r *Replica) recordOwnUnit() {
+	if r.core.GetRound() > lastUninformedRound {
+		if r.lane.marginEra = 0; r.hasDatagramMargin() {
+			r.lane.marginEra = r.era + 1
+		}
+	}
 	if r.selectRoundLane() == transport.LaneDatagram {
 		r.lane.datagramUnitCount++
 	}
@@ -42,10 +51,16 @@ func (r *Replica) recordOwnUnit() {
 // selectRoundLane returns the lane for a shard, a forward or the first copy of a unit. The loss of one of them
 // costs nothing while the quorum has a margin. A failed attempt and repeated timeouts show that this may not hold.
 func (r *Replica) selectRoundLane() transport.Lane {
-	if r.validators.Len() < minDatagramValidators || r.now < r.lane.pausedUntil || r.core.GetStatus().Attempt > 0 || r.computeQuorumMargin() < minDatagramMargin {
+	if r.validators.Len() < minDatagramValidators || r.now < r.lane.pausedUntil || r.core.GetStatus().Attempt > 0 || !r.hasDatagramMargin() {
 		return transport.LaneLive
 	}
 	return transport.LaneDatagram
+}
+
+// hasDatagramMargin applies the last result of an era to the first rounds of the next.
+func (r *Replica) hasDatagramMargin() bool {
+	isInherited := r.era != 0 && r.lane.marginEra == r.era && r.core.GetRound() <= lastUninformedRound
+	return isInherited || r.computeQuorumMargin() >= minDatagramMargin
 }
 
 // computeQuorumMargin returns the fraction of the active weight that a quorum does not need.

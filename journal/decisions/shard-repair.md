@@ -41,7 +41,7 @@ So the spare copies cost nothing until they are needed, and the shard format is 
 | The wait grows with the receiver's usual lag of shards. | A slow link would otherwise [fill with second copies](narrow-links.md#faster-rounds-outgrew-a-link-of-20-mbits). |
 | The response is charged to the peer's budget for fetches. | A hostile requester gets no byte that it could not get before. |
 | No request if more than four shards are missing. | A leader that withholds shards from its relays causes at most eight small messages per validator. |
-| The full code below 56 KiB, after a timeout, near a bare quorum and between distant validators | A request costs a round trip, and a loss can then cost a round. |
+| The full code below 56 KiB, after a timeout, near a bare quorum and between distant validators | A request costs a round trip, and a loss can then cost a round. The last two conditions [have since been narrowed](network-cost.md). |
 
 ## Results
 

@@ -100,3 +100,32 @@ func TestShardsHavePackedGroupsOnlyFromRulesVersion3(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstRoundsOfAnEraTakeDatagrams(t *testing.T) {
+	t.Parallel()
+	const validatorCount, duration = 64, time.Second
+	builder := newScenarioBuilder(1, validatorCount, duration)
+	builder.Parameters.EraRounds = 8
+	var shardCount, datagramCount int
+	builder.script = func(r *run) {
+		isLaterShard := false
+		r.dropsMessage = func(_, _ *node, message []byte) bool {
+			if isLaterShard = message[0] == wire.KindShard && broadcast.ReadEra(message) != 0; isLaterShard {
+				shardCount++
+			}
+			return false
+		}
+		// It follows dropsMessage for the same message.
+		r.dropsDatagram = func(*node, *node) bool {
+			if isLaterShard {
+				datagramCount++
+			}
+			return false
+		}
+	}
+	result := MeasureLatency(builder.Scenario, 3000, duration, Options{})
+	if result.Violation != nil || result.Era < 3 || shardCount < 1000 || 100*datagramCount < 98*shardCount {
+		t.Errorf("violation %v in era %d, and %d of %d shards after era 0 were datagrams; expected at least era 3 and 98%% of 1000",
+			result.Violation, result.Era, datagramCount, shardCount)
+	}
+}
