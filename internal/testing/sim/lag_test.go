@@ -77,3 +77,36 @@ func TestValidatorOutsideTheLiveRoundsSendsEachEntryOnce(t *testing.T) {
 		t.Errorf("validator 3 has sent %d copies of %d entries, expected about one of each", copyCount, entryCount)
 	}
 }
+
+// Clients that choose nodes at random would find none if a fault of the whole network looked like a lag.
+func TestMostValidatorsEstimateNoLagAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	const validatorCount, faultStart, faultDuration, duration = 16, 4 * time.Second, 6 * time.Second, 18 * time.Second
+	const sampleInterval, minLag = 20 * time.Millisecond, 300 * time.Millisecond
+	for _, fault := range []Fault{
+		{Kind: FaultKill, Nodes: listIndexes(0, validatorCount)},
+		{Kind: FaultKill, Nodes: listIndexes(0, validatorCount/2)},
+		{Kind: FaultPause, Nodes: listIndexes(0, validatorCount)},
+		{Kind: FaultPartition, Nodes: listIndexes(0, validatorCount/2)},
+	} {
+		scenario := newSlowLinkScenario(validatorCount, duration)
+		fault.Start, fault.Duration = faultStart, faultDuration
+		scenario.Faults = []Fault{fault}
+		hasLagged := map[*node]bool{}
+		scenario.script = func(r *run) {
+			for at := time.Duration(0); at < duration; at += sampleInterval {
+				r.runAt(at, func() {
+					for _, sampled := range r.nodes {
+						if sampled.isRunning() && sampled.replica.EstimateLag() > minLag {
+							hasLagged[sampled] = true
+						}
+					}
+				})
+			}
+		}
+		requireFault(t, runChecked(t, scenario), fault.Kind)
+		if len(hasLagged) > validatorCount/3 {
+			t.Errorf("%s of %d: %d validators have estimated a lag, expected at most a third", fault.Kind, len(fault.Nodes), len(hasLagged))
+		}
+	}
+}
