@@ -52,6 +52,9 @@ func (s *Service) findTransfers(searches []*transferSearch, through chain.Height
 	for _, search := range searches {
 		search.err = nil
 	}
+	if searches = s.searchLatestBlocks(searches, through); len(searches) == 0 {
+		return nil
+	}
 	indexedHeight := min(through, s.transferIndex.GetIndexedHeight())
 	last := indexedHeight
 	for _, blockCount := range [...]chain.Height{recentBlockCount, windowBlockCount, indexedHeight} {
@@ -68,6 +71,18 @@ func (s *Service) findTransfers(searches []*transferSearch, through chain.Height
 		}
 	}
 	return nil
+}
+
+// searchLatestBlocks returns the searches that the cached blocks with a tree do not complete. They have most resends after a timeout.
+func (s *Service) searchLatestBlocks(searches []*transferSearch, through chain.Height) []*transferSearch {
+	storedHeight := s.store.GetLastCommit().Height
+	for height := min(through, storedHeight); height > 0 && height+minTreeBlocks > storedHeight && len(searches) > 0; height-- {
+		if block := s.recentBlocks.getBlock(height); block != nil {
+			block.searchIDs(searches)
+			searches = slices.DeleteFunc(searches, (*transferSearch).isFound)
+		}
+	}
+	return searches
 }
 
 // searchUnindexedBlocks uses only the cache, which holds those blocks unless the index is far behind.
