@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -78,17 +77,32 @@ func (s *store) writeLevels(a *attachments, recent *recentChanges, pacer *pacer)
 			a.levels[depth] = previous.attachments.levels[depth]
 		} else if size := createdSize + changedSize; size > 0 {
 			created, changed := recent.ListEntries(depth)
-			readers := []io.Reader{bytes.NewReader(binary.BigEndian.AppendUint64(nil, uint64(createdSize)))}
-			for _, part := range slices.Concat(created, changed) {
-				readers = append(readers, bytes.NewReader(part))
-			}
-			content := io.MultiReader(readers...)
+			content := &levelReader{unread: binary.BigEndian.AppendUint64(nil, uint64(createdSize)), runs: slices.Concat(created, changed)}
 			if a.levels[depth], _, err = s.writeAttachment(changesFilePrefix, content, levelHeaderSize+size, false, pacer); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// levelReader returns unread, and then loads one run at a time.
+type levelReader struct {
+	unread []byte
+	runs   []accountproof.RunLoader
+}
+
+func (r *levelReader) Read(destination []byte) (size int, err error) {
+	if len(r.unread) == 0 {
+		if len(r.runs) == 0 {
+			return 0, io.EOF
+		}
+		r.unread, err = r.runs[0]()
+		r.runs = r.runs[1:]
+	}
+	size = copy(destination, r.unread)
+	r.unread = r.unread[size:]
+	return size, err
 }
 
 // writeAttachment writes the size bytes of content, or returns no file if size is 0. If isHashed is set, it
@@ -147,8 +161,11 @@ func (r *attachmentReader) Read(destination []byte) (int, error) {
 }
 
 // loadRecentChanges returns nil for a state before rules version 2. A restored level has no file.
-func (s *storedState) loadRecentChanges() (*recentChanges, error) {
-	recent := s.manifest.roots
+func (s *storedState) loadRecentChanges(store accountproof.RunStore) (*recentChanges, error) {
+	if s.manifest.roots == nil {
+		return nil, nil
+	}
+	recent := s.manifest.roots.WithStore(store)
 	for depth, f := range s.attachments.levels {
 		if f == nil {
 			continue

@@ -36,7 +36,7 @@ const (
 func getTestLimits() limits {
 	return limits{
 		chunkSize: 128, maxAccounts: 60, shardBits: 4, stampBlocks: 3, deltaPercent: 200, mergeRatio: 1,
-		sortAccounts: 4, maxPatchSize: 24, overlayWeight: 24, overlayEntries: 1000, overlayBlocks: 1000,
+		sortAccounts: 4, maxPatchSize: 24, overlayWeight: 24, overlayEntries: 1000, overlayBlocks: 1000, minStoredRunSize: 1,
 	}
 }
 

@@ -69,6 +69,8 @@ type limits struct {
 	maxPatchSize int
 	// An overlay is flushed when it reaches one of these. The first bounds memory; the others bound replay.
 	overlayWeight, overlayEntries, overlayBlocks int
+	// minStoredRunSize is the size from which a run of the recent changes leaves the heap. 0 means never.
+	minStoredRunSize int
 	// maxFlushJitter is pacer.maxJitter.
 	maxFlushJitter time.Duration
 }
@@ -79,7 +81,7 @@ func getDefaultLimits() limits {
 		chunkSize: 512 << 10, maxAccounts: genesis.MaxAccounts, shardBits: 20, stampBlocks: 1024,
 		deltaPercent: 25, mergeRatio: 3, sortAccounts: 1 << 20, maxPatchSize: 32 << 10,
 		overlayWeight: 400_000, overlayEntries: 1_000_000, overlayBlocks: 4096,
-		maxFlushJitter: 30 * time.Millisecond,
+		minStoredRunSize: 128 << 10, maxFlushJitter: 30 * time.Millisecond,
 	}
 }
 
@@ -188,7 +190,7 @@ func (l *Ledger) recoverStore() error {
 
 // resetState makes state the whole state. No flush may be in progress.
 func (l *Ledger) resetState(state *storedState) error {
-	table, err := loadAccountTable(state)
+	table, err := loadAccountTable(state, l.storeRun)
 	if err != nil {
 		return err
 	}
@@ -237,7 +239,7 @@ func (l *Ledger) GetStateBytes() int64 {
 		attachedBytes += int(replay.GetMaxSize(l.table.replaySet.Len()))
 	}
 	l.tableLock.RUnlock()
-	return l.store.getDiskUsage(accountCount) + l.store.getAttachmentsSize(attachedBytes)
+	return l.store.getDiskUsage(accountCount) + l.store.getAttachmentsSize(attachedBytes) + l.store.storedRunBytes.Load()
 }
 
 // Stats describes the store at one moment.

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,13 +77,16 @@ func TestFlushLeavesOnlyAccountsInThePageCache(t *testing.T) {
 	config.FS = fileSystem
 	_, l := generateSpecifiedChain(t, config, chainSpecification{seed: 1, lastHeight: 40, blockInterval: time.Second})
 	testutil.RequireNoError(t, l.Flush())
-	if attached := l.store.catalog.getNewest().attachments; attached.replaySet == nil || len(attached.listFiles()) < 2 {
-		t.Fatalf("the state has the attachments %+v, expected a replay set and another", attached)
+	files := l.store.catalog.getNewest().listDataFiles()
+	for _, prefix := range []string{replayFilePrefix, changesFilePrefix, baseFilePrefix} {
+		if !slices.ContainsFunc(files, func(f *dataFile) bool { return f.prefix == prefix }) {
+			t.Fatalf("the state has no file %s*", prefix)
+		}
 	}
-	for prefix, isExpected := range map[string]bool{replayFilePrefix: false, changesFilePrefix: false, baseFilePrefix: true} {
-		size := fileSystem.CountCachedBytes(func(path string) bool { return strings.HasPrefix(filepath.Base(path), prefix) })
-		if (size != 0) != isExpected {
-			t.Errorf("%d bytes of the files %s* are cached, expected any: %t", size, prefix, isExpected)
+	for _, f := range files {
+		size := fileSystem.CountCachedBytes(func(path string) bool { return filepath.Base(path) == f.getName() })
+		if (size == 0) != f.isAttachment() {
+			t.Errorf("%d bytes of %s are cached, expected 0 exactly if it is an attachment", size, f.getName())
 		}
 	}
 }

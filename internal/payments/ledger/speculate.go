@@ -129,7 +129,7 @@ func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 	orderedCount := len(outcomes) - bytes.Count(outcomes, []byte{Dropped})
 	parallel.RunTasks(orderedCount, func() {
 		if commit.IsExtended {
-			result.recent, commit.StateRoot = l.computeStateRoot(parentChanges, &commit, &result.changes)
+			result.recent, commit.StateRoot, err = l.computeStateRoot(parentChanges, &commit, &result.changes)
 		}
 	}, func() {
 		commit.OutcomeCount, commit.OutcomeRoot = buildOutcomeTree(&result.tree, payload, outcomes)
@@ -138,6 +138,9 @@ func (l *Ledger) pushResult(block *chain.Block, payload *Payload) error {
 			result.replay.SealExpired(l.config.Network.ChainID, &parent, &commit, baseSealLimit+orderedCount)
 		}
 	})
+	if err != nil {
+		return err
+	}
 	result.commit, result.outcomes, result.isLastOfEra = commit, outcomes, block.IsLastOfEra()
 	l.speculated = append(l.speculated, result)
 	return nil

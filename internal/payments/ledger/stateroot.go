@@ -11,7 +11,7 @@ import (
 type recentChanges = accountproof.Changes
 
 // computeStateRoot returns the changes after the block of commit, and their root. It reads only the height and the snapshot of commit.
-func (l *Ledger) computeStateRoot(parent *recentChanges, commit *chain.Commit, changes *changeSet) (*recentChanges, chain.Hash) {
+func (l *Ledger) computeStateRoot(parent *recentChanges, commit *chain.Commit, changes *changeSet) (*recentChanges, chain.Hash, error) {
 	block := accountproof.BlockChanges{
 		ChangeCount: len(changes.indexes), NewAddresses: changes.newAddresses,
 		GetChange: func(position int) (index uint32, balance, counter uint64) {
@@ -21,8 +21,11 @@ func (l *Ledger) computeStateRoot(parent *recentChanges, commit *chain.Commit, c
 	if len(changes.newAddresses) > 0 {
 		block.FirstNewIndex = uint32(changes.newIndexes[changes.newAddresses[0]])
 	}
-	recent := parent.AddBlock(commit, l.store.catalog.snapshotInterval, &block)
-	return recent, recent.ComputeStateRoot()
+	recent, err := parent.AddBlockWithStore(commit, l.store.catalog.snapshotInterval, &block)
+	if err != nil {
+		return nil, chain.Hash{}, err
+	}
+	return recent, recent.ComputeStateRoot(), nil
 }
 
 // getParentChanges returns the changes after the speculated blocks. Before the first block of rules version 2, no block may be speculated.
@@ -43,7 +46,7 @@ func (l *Ledger) getParentChanges() (*recentChanges, error) {
 		return nil, err
 	}
 	summary := activation.computeSummary()
-	return accountproof.NewChanges(&summary), nil
+	return accountproof.NewChanges(&summary).WithStore(l.storeRun), nil
 }
 
 // getActivationManifest returns stored, the manifest of the activation state, with all that its summary needs.

@@ -72,6 +72,8 @@ type store struct {
 	// isRestoring protects the restore files, and restoreBytes is the space reserved for them.
 	isRestoring  atomic.Bool
 	restoreBytes atomic.Int64
+	// storedRunBytes is the size of the unlinked files of storeRun.
+	storedRunBytes *atomic.Int64
 }
 
 func newStore(config *Config, limits limits) *store {
@@ -79,6 +81,7 @@ func newStore(config *Config, limits limits) *store {
 		directory: directory{fileSystem: config.FS, path: config.Directory},
 		catalog:   catalog{snapshotInterval: config.Network.Parameters.SnapshotInterval, isArchive: config.IsArchive},
 		limits:    limits, chainID: config.Network.ChainID, genesisCount: AccountIndex(config.GenesisCount), mappedFiles: map[string]*dataFile{},
+		storedRunBytes: new(atomic.Int64),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 )
 
@@ -51,7 +52,7 @@ type accountTable struct {
 }
 
 // loadAccountTable reads the attachments of state, but none of its accounts.
-func loadAccountTable(state *storedState) (t accountTable, err error) {
+func loadAccountTable(state *storedState, store accountproof.RunStore) (t accountTable, err error) {
 	m := state.manifest
 	t = accountTable{
 		layout: state.layout, overlays: []*overlay{newOverlay(m.accountCount)}, height: m.commit.Height,
@@ -60,7 +61,7 @@ func loadAccountTable(state *storedState) (t accountTable, err error) {
 	if t.replaySet, t.replayUpdateTotals, err = state.loadReplaySet(); err != nil {
 		return t, err
 	}
-	t.recent, err = state.loadRecentChanges()
+	t.recent, err = state.loadRecentChanges(store)
 	return t, err
 }
 

@@ -44,6 +44,8 @@ type Changes struct {
 	activationRoot, baseRoot chain.Hash
 	// created has entries of createdFormat, and changed has those of changedFormat.
 	created, changed levelTrees
+	// store may be nil.
+	store RunStore
 }
 
 // NewChanges returns the changes before the first block of rules version 2.
@@ -93,8 +95,14 @@ func (b *BlockChanges) encodeCreated() []byte {
 	return slices.Concat(entries...)
 }
 
-// AddBlock returns the changes after the block of commit, whose height and snapshot must be set.
+// AddBlock is AddBlockWithStore for changes without a store, where it cannot fail.
 func (c *Changes) AddBlock(commit *chain.Commit, snapshotInterval chain.Height, block *BlockChanges) *Changes {
+	next, _ := c.AddBlockWithStore(commit, snapshotInterval, block)
+	return next
+}
+
+// AddBlockWithStore returns the changes after the block of commit, whose height and snapshot must be set. An error comes from a RunLoader.
+func (c *Changes) AddBlockWithStore(commit *chain.Commit, snapshotInterval chain.Height, block *BlockChanges) (*Changes, error) {
 	next := *c
 	if commit.SnapshotHeight > c.BaseHeight {
 		next.BaseHeight, next.baseRoot = commit.SnapshotHeight, commit.SnapshotRoot
@@ -106,41 +114,57 @@ func (c *Changes) AddBlock(commit *chain.Commit, snapshotInterval chain.Height, 
 	if commit.Height%snapshotInterval == 0 {
 		next.created.freezeLevels(createdFormat, block.encodeCreated(), buffers)
 		next.changed.freezeLevels(changedFormat, block.encodeChanged(buffers), buffers)
-	} else {
-		// The reversal selects each prefix of n bits once in 2^n blocks.
-		firstByte := bits.Reverse8(uint8(commit.Height))
-		next.created.addEntries(createdFormat, block.encodeCreated(), firstByte, buffers)
-		next.changed.addEntries(changedFormat, block.encodeChanged(buffers), firstByte, buffers)
+		return &next, nil
 	}
-	return &next
+	// The reversal selects each prefix of n bits once in 2^n blocks.
+	firstByte := bits.Reverse8(uint8(commit.Height))
+	if err := next.created.addEntries(createdFormat, block.encodeCreated(), firstByte, c.store, buffers); err != nil {
+		return nil, err
+	}
+	if err := next.changed.addEntries(changedFormat, block.encodeChanged(buffers), firstByte, c.store, buffers); err != nil {
+		return nil, err
+	}
+	return &next, nil
 }
 
 // addEntries merges entries into level 0. In each active level, it moves the entries of the next level's run for firstByte there.
-func (l *levelTrees) addEntries(f runFormat, entries []byte, firstByte byte, buffers *mergeBuffers) {
+func (l *levelTrees) addEntries(f runFormat, entries []byte, firstByte byte, store RunStore, buffers *mergeBuffers) error {
 	entryCount := len(entries) / f.entrySize
 	var hashTasks []func()
 	for depth := range activeLevelCount {
 		prefix := newKeyPrefix(firstByte, depth)
-		merged := f.mergeEntries(l[depth].findRun(prefix).entries, entries, buffers)
+		if depth+1 == activeLevelCount && len(entries) == 0 {
+			break
+		}
+		older, err := new(l[depth].findRun(prefix)).loadEntries()
+		if err != nil {
+			return err
+		}
+		merged := f.mergeEntries(older, entries, buffers)
 		isChanged, start, end := len(entries) > 0, 0, 0
 		if depth+1 < activeLevelCount {
 			start, end = f.findPrefixRange(merged, newKeyPrefix(firstByte, depth+1))
 		}
 		if entries = merged[start:end]; isChanged || len(entries) > 0 {
 			kept := bytes.Join([][]byte{merged[:start], merged[end:]}, nil)
-			hashTasks = append(hashTasks, func() { l[depth] = l[depth].replaceRun(prefix, f.buildRun(kept)) })
+			hashTasks = append(hashTasks, func() { l[depth] = l[depth].replaceRun(prefix, store.buildRun(f, depth, kept)) })
 		}
 	}
 	parallel.RunTasks(entryCount, hashTasks...)
+	return nil
 }
 
 // freezeLevels moves entries and all active levels to the frozen ones, which must be empty. A node that
 // restores the snapshot knows only their roots, so no later block changes them.
 func (l *levelTrees) freezeLevels(f runFormat, entries []byte, buffers *mergeBuffers) {
 	for _, tree := range l[:firstKeptLevel] {
-		entries = f.mergeEntries(bytes.Join(tree.appendRunEntries(nil), nil), entries, buffers)
+		older := make([]byte, 0, tree.getSize())
+		for _, part := range tree.appendRuns(nil) {
+			older = append(older, part.entries...)
+		}
+		entries = f.mergeEntries(older, entries, buffers)
 	}
-	l[firstKeptLevel] = l[firstKeptLevel].extendRuns(f, firstKeptLevel, bytes.Clone(entries), buffers)
+	l[firstKeptLevel] = l[firstKeptLevel].extendRuns(f, firstKeptLevel, bytes.Clone(entries), nil, buffers)
 	copy(l[activeLevelCount:], l[firstKeptLevel:activeLevelCount])
 	clear(l[:activeLevelCount])
 }
@@ -191,15 +215,15 @@ func (c *Changes) GetEntrySizes(depth int) (created, changed int) {
 }
 
 // ListEntries returns the stored form of the level at depth, in parts. Both lists are empty if they are unknown.
-func (c *Changes) ListEntries(depth int) (created, changed [][]byte) {
-	return c.created[depth].appendRunEntries(nil), c.changed[depth].appendRunEntries(nil)
+func (c *Changes) ListEntries(depth int) (created, changed []RunLoader) {
+	return c.created[depth].listLoaders(), c.changed[depth].listLoaders()
 }
 
 // AttachEntries returns c with the concatenated results of ListEntries at depth. It fails unless they match the roots.
 func (c *Changes) AttachEntries(depth int, created, changed []byte) (*Changes, error) {
 	next, empty := *c, (*runTree)(nil)
-	next.created[depth] = empty.extendRuns(createdFormat, depth, created, new(mergeBuffers))
-	next.changed[depth] = empty.extendRuns(changedFormat, depth, changed, new(mergeBuffers))
+	next.created[depth] = empty.extendRuns(createdFormat, depth, created, c.store, new(mergeBuffers))
+	next.changed[depth] = empty.extendRuns(changedFormat, depth, changed, c.store, new(mergeBuffers))
 	if !next.HasEqualLevel(c, depth) {
 		return nil, fmt.Errorf("the entries of level %d do not match its roots", depth)
 	}

@@ -12,11 +12,20 @@ import (
 
 const changedEntrySize = 4 + accountproof.RecordSize
 
+// loadRuns takes runs that are in memory.
+func loadRuns(loaders []accountproof.RunLoader) (runs [][]byte) {
+	for _, load := range loaders {
+		entries, _ := load()
+		runs = append(runs, entries)
+	}
+	return runs
+}
+
 // visitChangedRuns calls visit for each run of changed records, from the newest level to the oldest.
 func visitChangedRuns(changes *accountproof.Changes, visit func(entries []byte)) {
 	for depth := range accountproof.LevelCount {
 		_, runs := changes.ListEntries(depth)
-		for _, entries := range runs {
+		for _, entries := range loadRuns(runs) {
 			visit(entries)
 		}
 	}

@@ -201,7 +201,7 @@ func TestEntriesAreAttachedOnlyIfTheyMatchTheirRoots(t *testing.T) {
 			t.Fatalf("the error without level %d is %v, expected %v", depth, err, accountproof.ErrChangesUnknown)
 		}
 		createdParts, changedParts := c.changes.ListEntries(depth)
-		created, changed := slices.Concat(createdParts...), slices.Concat(changedParts...)
+		created, changed := slices.Concat(loadRuns(createdParts)...), slices.Concat(loadRuns(changedParts)...)
 		_, err := loaded.AttachEntries(depth, created, changed[:len(changed)-1])
 		testutil.CheckErrorContains(t, err, "do not match")
 		loaded, err = loaded.AttachEntries(depth, created, changed)

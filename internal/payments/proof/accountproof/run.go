@@ -46,8 +46,12 @@ func encodeChangedKey(index uint32) []byte {
 // run is an immutable list of entries in ascending order of their keys.
 type run struct {
 	// root is zero for an empty run.
-	root    chain.Hash
+	root chain.Hash
+	// entries is nil if load is set, which happens only in the last active level and its frozen copy.
 	entries []byte
+	load    RunLoader
+	// size is that of the entries.
+	size int
 	// groups is nil if the run is empty.
 	groups *transfer.Tree
 }
@@ -100,7 +104,7 @@ func (f runFormat) buildRun(entries []byte) run {
 		copy(groups[first:], hashes)
 	}
 	tree := transfer.BuildTree(groups)
-	return run{root: tree.GetRoot(), entries: entries, groups: tree}
+	return run{root: tree.GetRoot(), entries: entries, size: len(entries), groups: tree}
 }
 
 // compareKeys compares the keys at the starts of a and b.
@@ -126,17 +130,19 @@ func (f runFormat) findValue(p []byte, key []byte) []byte {
 
 // provePage appends the page of r that covers key, with its path, and returns the value of key or nil.
 func (w *proofWriter) provePage(f runFormat, r run, key []byte) (value []byte) {
-	if w.encoded = codec.AppendBool(w.encoded, len(r.entries) > 0); len(r.entries) == 0 {
+	entries, err := r.loadEntries()
+	w.recordError(err)
+	if w.encoded = codec.AppendBool(w.encoded, len(entries) > 0); len(entries) == 0 {
 		return nil
 	}
-	pageCount := f.countPages(r.entries)
-	pageIndex := sort.Search(pageCount-1, func(index int) bool { return f.compareKeys(r.entries[(index+1)*f.getPageStride():], key) > 0 })
+	pageCount := f.countPages(entries)
+	pageIndex := sort.Search(pageCount-1, func(index int) bool { return f.compareKeys(entries[(index+1)*f.getPageStride():], key) > 0 })
 	covering := make([]byte, f.getPageSize())
-	f.fillPage(covering, r.entries, pageIndex)
+	f.fillPage(covering, entries, pageIndex)
 	w.encoded = binary.AppendUvarint(append(w.encoded, covering...), uint64(pageIndex))
 	w.encoded = binary.AppendUvarint(w.encoded, uint64((pageCount+groupSize-1)/groupSize))
 	hashes := make([]chain.Hash, groupSize)
-	f.hashPages(hashes, r.entries, pageIndex/groupSize*groupSize)
+	f.hashPages(hashes, entries, pageIndex/groupSize*groupSize)
 	for position := pageIndex % groupSize; len(hashes) > 1; position, hashes = position/2, hashPairs(hashes) {
 		w.encoded = append(w.encoded, hashes[position^1][:]...)
 	}

@@ -31,10 +31,8 @@ func (f runFormat) findPrefixRange(entries []byte, prefix keyPrefix) (start, end
 
 // runTree is an immutable binary Merkle tree with one run per key prefix. A tree without entries is nil, and its root is zero.
 type runTree struct {
-	// run has the root of this tree. Its other fields are set only in a leaf.
+	// run has the root of this tree, and the size of all its entries, which is 0 if only the root is known. Its other fields are set only in a leaf.
 	run
-	// size is that of all entries, or 0 if only the root is known.
-	size     int
 	children [2]*runTree
 }
 
@@ -85,13 +83,13 @@ func (t *runTree) findRun(prefix keyPrefix) run {
 }
 
 func (t *runTree) replaceRun(prefix keyPrefix, replacement run) *runTree {
-	next := &runTree{run: replacement, size: len(replacement.entries)}
+	next := &runTree{run: replacement}
 	if prefix.bitCount > 0 {
 		bit, rest := prefix.splitFirstBit()
 		children := t.getChildren()
 		children[bit] = children[bit].replaceRun(rest, replacement)
 		root := hashChildren([2]chain.Hash{children[0].getRoot(), children[1].getRoot()})
-		*next = runTree{run: run{root: root}, size: children[0].getSize() + children[1].getSize(), children: children}
+		*next = runTree{run: run{root: root, size: children[0].getSize() + children[1].getSize()}, children: children}
 	}
 	if next.size == 0 {
 		return nil
@@ -99,25 +97,32 @@ func (t *runTree) replaceRun(prefix keyPrefix, replacement run) *runTree {
 	return next
 }
 
-// extendRuns returns t, a tree of the level at depth, with entries of any prefix. entries must not be memory of buffers.
-func (t *runTree) extendRuns(f runFormat, depth int, entries []byte, buffers *mergeBuffers) *runTree {
+// extendRuns returns t, a tree of the level at depth, with entries of any prefix. entries must not be memory of buffers, and no run of t may be stored.
+func (t *runTree) extendRuns(f runFormat, depth int, entries []byte, store RunStore, buffers *mergeBuffers) *runTree {
 	for value := range 1 << prefixBitCounts[depth] {
 		prefix := keyPrefix{value: value, bitCount: prefixBitCounts[depth]}
 		if start, end := f.findPrefixRange(entries, prefix); start < end {
-			t = t.replaceRun(prefix, f.buildRun(bytes.Clone(f.mergeEntries(t.findRun(prefix).entries, entries[start:end], buffers))))
+			t = t.replaceRun(prefix, store.buildRun(f, depth, bytes.Clone(f.mergeEntries(t.findRun(prefix).entries, entries[start:end], buffers))))
 		}
 	}
 	return t
 }
 
-// appendRunEntries appends the entries of each run, in ascending order.
-func (t *runTree) appendRunEntries(parts [][]byte) [][]byte {
+// appendRuns appends each run that has entries, in ascending order.
+func (t *runTree) appendRuns(runs []*run) []*run {
 	if t == nil {
-		return parts
-	} else if len(t.entries) > 0 {
-		return append(parts, t.entries)
+		return runs
+	} else if t.groups != nil {
+		return append(runs, &t.run)
 	}
-	return t.children[1].appendRunEntries(t.children[0].appendRunEntries(parts))
+	return t.children[1].appendRuns(t.children[0].appendRuns(runs))
+}
+
+func (t *runTree) listLoaders() (loaders []RunLoader) {
+	for _, listed := range t.appendRuns(nil) {
+		loaders = append(loaders, listed.loadEntries)
+	}
+	return loaders
 }
 
 // proveKey appends the proof of key in tree, which belongs to the level at depth, and returns the value of key or nil.
