@@ -53,7 +53,7 @@ var (
 )
 
 // configureHeap sets the memory limit, and the constant heap goal once the process turns out to share
-// its core, where a page fault delays several nodes. GOMEMLIMIT and GOGC take precedence.
+// its core, where a page fault delays several nodes. It then also enables direct writes. GOMEMLIMIT and GOGC take precedence.
 func configureHeap(memoryLimit int64) {
 	heapPolicyOnce.Do(func() {
 		runtime.MemProfileRate = heapProfileRate
@@ -70,6 +70,7 @@ func configureHeap(memoryLimit int64) {
 
 func (p *heapPolicy) watchForSharedCore(interval time.Duration) {
 	if hasCaughtUp.Load() && isCoreShared(readSchedulerTimes()) {
+		storage.EnableDirectWrites()
 		prefaultHeap(p.setConstantGoal())
 		return
 	}

@@ -125,7 +125,7 @@ func ReplaceFile(fileSystem FS, path string, content []byte) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err = file.WriteAt(content, 0); err == nil {
+	if err = WriteUncached(file, content, 0); err == nil {
 		err = file.Sync()
 	}
 	if err == nil {

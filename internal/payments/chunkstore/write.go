@@ -53,7 +53,7 @@ func (s *Store) createFile(first chain.Height, slotCount int) (*fileWriter, erro
 func (w *fileWriter) writeRecord(buffer []byte, record *Record) ([]byte, error) {
 	content := &w.written
 	buffer, added := w.file.seed.encodeBody(buffer, record, content.size)
-	if _, err := w.handle.WriteAt(buffer, content.size); err != nil {
+	if err := storage.WriteUncached(w.handle, buffer, content.size); err != nil {
 		return buffer, err
 	}
 	if _, err := w.handle.WriteAt(w.file.seed.encodeSlot(&added, content.recordCount), getSlotOffset(content.recordCount)); err != nil {

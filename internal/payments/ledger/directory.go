@@ -91,9 +91,13 @@ type writebackFile struct {
 
 func (f writebackFile) WriteAt(content []byte, offset int64) (int, error) {
 	size, err := f.File.WriteAt(content, offset)
+	f.finishWrite(offset, size)
+	return size, err
+}
+
+func (f writebackFile) finishWrite(offset int64, size int) {
 	f.StartWriteback(offset, int64(size))
 	f.writtenBytes.Add(int64(size))
-	return size, err
 }
 
 func (d *directory) createFile(name string) (writebackFile, error) {

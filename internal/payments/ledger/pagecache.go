@@ -162,7 +162,11 @@ type uncachedFile struct{ writebackFile }
 
 func (f uncachedFile) WriteAt(content []byte, offset int64) (int, error) {
 	storage.EvictFile(f.File)
-	return f.writebackFile.WriteAt(content, offset)
+	if err := storage.WriteUncached(f.File, content, offset); err != nil {
+		return 0, err
+	}
+	f.finishWrite(offset, len(content))
+	return len(content), nil
 }
 
 func (f uncachedFile) Sync() error {

@@ -236,7 +236,7 @@ func (s *Store) writeFrame(height chain.Height, threshold chain.Percent, appendB
 	active := s.active
 	var written frame
 	s.buffer, written = appendFrame(append(s.buffer[:0], active.marker...), active.size, height, threshold, appendBody)
-	if _, err := s.activeFile.WriteAt(s.buffer, active.size); err != nil {
+	if err := s.writeActiveFile(s.buffer, active.size); err != nil {
 		return fmt.Errorf("write to %s: %w", active.getName(), err)
 	}
 	if !s.config.Archive {
@@ -251,6 +251,15 @@ func (s *Store) writeFrame(height chain.Height, threshold chain.Percent, appendB
 		s.writebackOffset = active.size
 	}
 	return nil
+}
+
+// writeActiveFile bypasses the page cache except in an archive, whose clients read the blocks.
+func (s *Store) writeActiveFile(content []byte, offset int64) error {
+	if !s.config.Archive {
+		return storage.WriteUncached(s.activeFile, content, offset)
+	}
+	_, err := s.activeFile.WriteAt(content, offset)
+	return err
 }
 
 // trimCache follows a write that takes the active segment to newSize. Once that has cachedSegmentBytes, it replaces the

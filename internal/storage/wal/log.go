@@ -183,7 +183,7 @@ func (l *Log) syncBatch() error {
 		err = l.writeHeadFile(l.computeFileSize(writeEnd))
 	}
 	if err == nil {
-		_, err = l.file.WriteAt(l.batch, l.endOffset)
+		err = storage.WriteUncached(l.file, l.batch, l.endOffset)
 	}
 	if err == nil {
 		err = l.file.Sync()
