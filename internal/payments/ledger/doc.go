@@ -41,7 +41,8 @@
 //
 // There is no redo log. A start maps the newest state, and executes the later blocks again. It reads the records into
 // the page cache in the background, and also the addresses of a state of up to 1 GiB and an index of up to 4 million
-// accounts. Blocks keep marking those pages as used.
+// accounts. A larger index of up to 16 million gets a Bloom filter instead. Blocks keep marking those pages as used.
+// With a state of up to 1 GiB, more than 1,024 entries wait for that preload, and evicted pages are read again in runs.
 //
 // Every read checks a CRC-32C over 32 to 128 bytes; nothing scans for damage. After a mismatch all reads of accounts
 // fail, and at the next block the node logs the damage, renames the files to damaged-* and rebuilds from
@@ -71,7 +72,8 @@
 //
 // # Limits
 //
-//   - The recent changes take 22 bytes of memory per account that changed in the last 0.5 to 1.5 snapshot intervals.
+//   - The recent changes take 22 bytes per account that changed in the last 0.5 to 1.5 snapshot intervals, and 38 more per
+//     new one. Each of the 512 runs of the last levels moves from memory to an unlinked file at 128 KiB.
 //     Each of three overlays takes up to 22 MB.
 //   - Senders who use only accounts with one key prefix concentrate the state root's work: at worst, one block in 16
 //     merges the changes of 128.
