@@ -42,21 +42,31 @@ func (c *Core) computePayloadLimit(parent *dag.Block) int {
 }
 
 // IsBroadcastOversized reports whether a proposal of leader for round, of size bytes, exceeds the payload limit by more than
-// a usual bundle. Relaying it would delay the backup leader. That leader's bundle, and one after a forked proposal, can be any size.
+// a usual bundle. Relaying it would delay the backup leader or the next rounds. The bundle of an awaited backup, and
+// one after a forked proposal, can be any size.
 func (c *Core) IsBroadcastOversized(round chain.Round, leader chain.ValidatorIndex, size int) bool {
-	isTimely := c.base != nil && c.base.Body.Round+1 == c.round && !c.isRepairRound() &&
-		(!c.hasTimedOut() || (!c.hasBackupFailed() && round == c.round && slices.Index(c.leaders, leader) == 0))
-	if !isTimely || (round != c.round && round != c.round+1) {
+	switch {
+	case c.base == nil || c.base.Body.Round+1 != c.round || round > c.round+1:
+		return false
+	case round < c.round:
+		// The round has ended. Other validators may still lack the proposal with which it did.
+		isConfirmable := func(proposal *dag.Unit) bool { return proposal.Creator == leader && !c.isUnconfirmable(proposal) }
+		if slices.ContainsFunc(c.proposals[round], isConfirmable) {
+			return false
+		}
+	case c.isRepairRound(), c.hasTimedOut() && (c.hasBackupFailed() || round != c.round || slices.Index(c.leaders, leader) != 0):
 		return false
 	}
 	// The leader's parent may be one block above the head, which moves the median to the next larger size at most.
-	sizes := c.listPayloadSizes(cmp.Or(c.head, c.graph.Genesis))
-	if len(sizes) < comparedBlockCount {
-		return false
+	head := cmp.Or(c.head, c.graph.Genesis)
+	maxMedian := c.computePayloadLimit(head)
+	if sizes := c.listPayloadSizes(head); len(sizes) == comparedBlockCount {
+		slices.Sort(sizes)
+		maxMedian = int(sizes[comparedBlockCount/2+1])
+	} else if len(sizes) != 0 {
+		maxMedian = max(maxMedian, int(slices.Max(sizes)))
 	}
-	slices.Sort(sizes)
-	payloadLimit := max(basePayloadLimit, payloadGrowthFactor*int(sizes[comparedBlockCount/2+1]))
-	return size > payloadLimit+max(minUsualBundleBytes, usualBundleBytesPerValidator*c.validators.Len())
+	return size > max(basePayloadLimit, payloadGrowthFactor*maxMedian)+max(minUsualBundleBytes, usualBundleBytesPerValidator*c.validators.Len())
 }
 
 // IsLoaded reports whether the median of the recent payloads is at least minLoadedPayloadBytes.

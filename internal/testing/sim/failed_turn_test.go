@@ -189,10 +189,22 @@ func TestLeaderIsUrgentFromTwoRoundsBeforeItsTurn(t *testing.T) {
 
 func TestRelaysDropAnOversizedProposal(t *testing.T) {
 	t.Parallel()
+	checkRelaysDropOversizedShards(t, 13<<20)
+}
+
+func TestRelaysDropAnOversizedProposalAfterItsRound(t *testing.T) {
+	t.Parallel()
+	// At this rate, most shards leave after the backup has proposed.
+	checkRelaysDropOversizedShards(t, 1<<20)
+}
+
+// checkRelaysDropOversizedShards gives the hostile leader an uplink of bandwidth bytes per second.
+func checkRelaysDropOversizedShards(t *testing.T, bandwidth int64) {
+	t.Helper()
 	const validatorCount, hostileIndex = 20, 3
 	scenario := newLongEraScenario(validatorCount)
 	scenario.MinDuration = 3 * time.Second
-	scenario.Nodes[hostileIndex].Weight = 4
+	scenario.Nodes[hostileIndex].Weight, scenario.Nodes[hostileIndex].Bandwidth = 4, bandwidth
 	scenario.Nodes[hostileIndex].NewBehavior = func(Environment) Behavior { return oversizedProposer{} }
 	var sentCount, relayedCount int
 	scenario.script = func(r *run) {
@@ -200,8 +212,8 @@ func TestRelaysDropAnOversizedProposal(t *testing.T) {
 			if message[0] != wire.KindShard {
 				return false
 			}
-			// The limit needs five blocks of the era.
-			if shard, err := broadcast.DecodeShard(r.network, message); err == nil && shard.DataLength > oversizedPayloadBytes && shard.Key.Round > 6 {
+			// The limit needs a proposal of the era.
+			if shard, err := broadcast.DecodeShard(r.network, message); err == nil && shard.DataLength > oversizedPayloadBytes && shard.Key.Round > 1 {
 				if sender.id == hostileIndex {
 					sentCount++
 				} else {
