@@ -69,6 +69,6 @@ func loadFaucet(opened *home.Home) (*rpc.FaucetConfig, error) {
 		return nil, fmt.Errorf("api.faucet_key_file: %w", err)
 	}
 	return &rpc.FaucetConfig{
-		Key: key, Amount: uint64(settings.FaucetAmount), GrantsPerHour: settings.FaucetGrantsPerHour, GrantsPath: opened.GetPath(home.FaucetGrantsFile),
+		Key: key, Amount: uint64(settings.FaucetAmount), GrantsPerHour: settings.FaucetGrantsPerHour, Store: &grantLog{path: opened.GetPath(home.FaucetGrantsFile)},
 	}, nil
 }

@@ -37,8 +37,16 @@ type FaucetConfig struct {
 	Amount uint64
 	// GrantsPerHour limits all grants together in any hour.
 	GrantsPerHour int
-	// GrantsPath is the file in which the limits outlast a restart. If it is empty, they are only in memory.
-	GrantsPath string
+	// Store makes the limits outlast a restart. If it is nil, they are only in memory.
+	Store GrantStore
+}
+
+// GrantStore keeps the grants of a faucet by recipient. Calls are not concurrent.
+type GrantStore interface {
+	// ReadGrants returns the stored grants whose age at now is below maxAge.
+	ReadGrants(now time.Time, maxAge time.Duration) (map[chain.PublicKey]Grant, error)
+	// StoreGrant durably stores the entry of recipient in grants, or its absence. It may drop any stored entry that grants lacks.
+	StoreGrant(grants map[chain.PublicKey]Grant, recipient chain.PublicKey) error
 }
 
 type faucet struct {
@@ -46,15 +54,15 @@ type faucet struct {
 
 	mutex sync.Mutex
 	// grants holds the grants of the last faucetWindow, at most config.GrantsPerHour.
-	grants map[chain.PublicKey]grant
-	log    grantLog
+	grants map[chain.PublicKey]Grant
 	// openCount is the number of grants whose calls wait for a result.
 	openCount uint64
 }
 
-type grant struct {
-	time   time.Time
-	client netip.Prefix
+// Grant is one payment of a faucet.
+type Grant struct {
+	Time   time.Time
+	Client netip.Prefix
 }
 
 func newFaucet(config FaucetConfig) (*faucet, error) {
@@ -66,22 +74,31 @@ func newFaucet(config FaucetConfig) (*faucet, error) {
 	case config.GrantsPerHour < 1 || config.GrantsPerHour > maxFaucetGrantsPerHour:
 		return nil, fmt.Errorf("the faucet allows %d grants per hour, expected 1 to %d", config.GrantsPerHour, maxFaucetGrantsPerHour)
 	}
-	log := grantLog{path: config.GrantsPath}
-	grants, err := log.readGrants(time.Now())
-	return &faucet{config: config, grants: grants, log: log}, err
+	if config.Store == nil {
+		return &faucet{config: config, grants: map[chain.PublicKey]Grant{}}, nil
+	}
+	grants, err := config.Store.ReadGrants(time.Now(), faucetWindow)
+	return &faucet{config: config, grants: grants}, err
+}
+
+func (f *faucet) storeGrant(recipient chain.PublicKey) error {
+	if f.config.Store == nil {
+		return nil
+	}
+	return f.config.Store.StoreGrant(f.grants, recipient)
 }
 
 // beginGrant counts a grant if the limits allow it, and if spendable covers its cost and that of the open ones.
 func (f *faucet) beginGrant(now time.Time, recipient chain.PublicKey, client netip.Prefix, spendable, cost uint64) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	maps.DeleteFunc(f.grants, func(_ chain.PublicKey, earlier grant) bool { return now.Sub(earlier.time) >= faucetWindow })
+	maps.DeleteFunc(f.grants, func(_ chain.PublicKey, earlier Grant) bool { return now.Sub(earlier.Time) >= faucetWindow })
 	if earlier, found := f.grants[recipient]; found {
-		return newExhaustedError("this address already received a grant; retry in %s", earlier.time.Add(faucetWindow).Sub(now).Round(time.Second))
+		return newExhaustedError("this address already received a grant; retry in %s", earlier.Time.Add(faucetWindow).Sub(now).Round(time.Second))
 	}
 	clientGrantCount := 0
 	for _, earlier := range f.grants {
-		if earlier.client == client {
+		if earlier.Client == client {
 			clientGrantCount++
 		}
 	}
@@ -94,8 +111,8 @@ func (f *faucet) beginGrant(now time.Time, recipient chain.PublicKey, client net
 	if spendable/cost <= f.openCount {
 		return newExhaustedError("the faucet's spendable balance %d is below %d per open grant, with its fee", spendable, cost)
 	}
-	f.grants[recipient] = grant{time: now, client: client}
-	if err := f.log.storeGrant(f.grants, recipient); err != nil {
+	f.grants[recipient] = Grant{Time: now, Client: client}
+	if err := f.storeGrant(recipient); err != nil {
 		delete(f.grants, recipient)
 		return fmt.Errorf("store the grant: %w", err)
 	}
@@ -110,7 +127,7 @@ func (f *faucet) endGrant(recipient chain.PublicKey, mayBeApplied bool) {
 	f.openCount--
 	if !mayBeApplied {
 		delete(f.grants, recipient)
-		_ = f.log.storeGrant(f.grants, recipient) // After a failure, a restart counts the grant again.
+		_ = f.storeGrant(recipient) // After a failure, a restart counts the grant again.
 	}
 }
 

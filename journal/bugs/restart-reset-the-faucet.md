@@ -10,4 +10,4 @@
 
 **Cost.** One sync per grant. The file has the addresses of recent clients. A crash between the sync and the submission counts a grant that was not paid.
 
-**Tests.** `TestFaucetLimitsOutlastARestart`, `TestFaucetKeepsItsLimitsAfterAPartialWrite`, `TestFaucetLimitsTheLengthOfItsLog`, `TestFaucetRefusesAGrantThatItCannotStore`.
+**Tests.** `TestFaucetLimitsOutlastARestart`, `TestFaucetCountsExactlyTheStoredGrants`, `TestGrantLogSurvivesFailedAndPartialWritesAndStaysShort`.

@@ -1,4 +1,4 @@
-package rpc
+package node
 
 import (
 	"bytes"
@@ -13,15 +13,15 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 )
 
 // minGrantLogLength is the number of lines that a grantLog may have beyond twice its current grants.
 const minGrantLogLength = 64
 
-// grantLog stores the grants of a faucet as JSON lines. The last line of a recipient replaces the earlier ones.
+// grantLog implements rpc.GrantStore with a file of JSON lines. The last line of a recipient replaces the earlier ones.
 type grantLog struct {
-	// path is empty if nothing is stored.
 	path string
 	// lineCount is 0 if the next write must replace the file, which may then end with a partial line.
 	lineCount int
@@ -34,25 +34,25 @@ type grantLine struct {
 	Client    netip.Prefix    `json:"client,omitzero"`
 }
 
-// readGrants returns the stored grants, with times of at most now.
-func (l *grantLog) readGrants(now time.Time) (map[chain.PublicKey]grant, error) {
+// ReadGrants returns the stored grants, with times of at most now.
+func (l *grantLog) ReadGrants(now time.Time, maxAge time.Duration) (map[chain.PublicKey]rpc.Grant, error) {
 	contents, err := os.ReadFile(l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read the faucet's grants: %w", err)
 	}
-	return decodeGrants(contents, now), nil
+	return decodeGrants(contents, now, maxAge), nil
 }
 
 // decodeGrants skips a damaged line. If a crash has truncated it, its transfer was never signed.
-func decodeGrants(contents []byte, now time.Time) map[chain.PublicKey]grant {
-	grants := map[chain.PublicKey]grant{}
+func decodeGrants(contents []byte, now time.Time, maxAge time.Duration) map[chain.PublicKey]rpc.Grant {
+	grants := map[chain.PublicKey]rpc.Grant{}
 	for encoded := range bytes.Lines(contents) {
 		var line grantLine
 		if json.Unmarshal(encoded, &line) != nil {
 			continue
 		}
-		if age := max(now.Sub(line.Time), 0); age < faucetWindow {
-			grants[line.Recipient] = grant{time: now.Add(-age), client: line.Client}
+		if age := max(now.Sub(line.Time), 0); age < maxAge {
+			grants[line.Recipient] = rpc.Grant{Time: now.Add(-age), Client: line.Client}
 		} else {
 			delete(grants, line.Recipient)
 		}
@@ -60,13 +60,10 @@ func decodeGrants(contents []byte, now time.Time) map[chain.PublicKey]grant {
 	return grants
 }
 
-// storeGrant durably stores the entry of recipient in grants, or its absence.
-func (l *grantLog) storeGrant(grants map[chain.PublicKey]grant, recipient chain.PublicKey) (err error) {
-	if l.path == "" {
-		return nil
-	}
+// StoreGrant durably stores the entry of recipient in grants, or its absence.
+func (l *grantLog) StoreGrant(grants map[chain.PublicKey]rpc.Grant, recipient chain.PublicKey) (err error) {
 	writeLine := func(writer io.Writer, recipient chain.PublicKey) error {
-		return json.NewEncoder(writer).Encode(grantLine{recipient, grants[recipient].time, grants[recipient].client})
+		return json.NewEncoder(writer).Encode(grantLine{recipient, grants[recipient].Time, grants[recipient].Client})
 	}
 	if l.lineCount++; l.lineCount == 1 || l.lineCount > 2*len(grants)+minGrantLogLength {
 		l.lineCount = len(grants)
