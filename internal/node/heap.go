@@ -10,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/replay"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
@@ -22,6 +23,9 @@ const (
 	defaultHeapGoal = 128 << 20
 	// minGCPercent applies once the live heap is too large for the constant goal.
 	minGCPercent = 50
+	// shortageGCPercent replaces minGCPercent while the accounts exceed the page cache. It doubles the
+	// collector's time, which is less than the reads of as many evicted megabytes take.
+	shortageGCPercent = 25
 	// minReplayGCPercent and minReplayHeadroom apply while the replay set takes much of the memory limit.
 	minReplayGCPercent, minReplayHeadroom = 15, 24 << 20
 	// runtimeHeapMinimum is the smallest live heap that the runtime applies the percentage to.
@@ -148,12 +152,21 @@ func computeMemoryLimit(maxMemory, goal, liveBytes, replayBytes uint64) int64 {
 	return int64(limit)
 }
 
+// computeShortageLimit returns a limit instead of a percentage, because only that makes the runtime release free pages at once.
+func computeShortageLimit(goal, liveBytes uint64) int64 {
+	return int64(max(goal, liveBytes*(100+shortageGCPercent)/100) + minReplayHeadroom)
+}
+
 // updateSettings sets the memory limit and, for a constant goal, the collector's percentage.
 func (p *heapPolicy) updateSettings() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	liveBytes, rootBytes := readHeapSizes()
-	debug.SetMemoryLimit(computeMemoryLimit(p.maxMemory, p.goal, liveBytes, replay.GetMappedBytes()))
+	limit := computeMemoryLimit(p.maxMemory, p.goal, liveBytes, replay.GetMappedBytes())
+	if p.goal != 0 && ledger.IsPageCacheShort() {
+		limit = min(limit, computeShortageLimit(p.goal, liveBytes))
+	}
+	debug.SetMemoryLimit(limit)
 	if p.goal != 0 {
 		debug.SetGCPercent(computeGCPercent(p.goal, liveBytes, rootBytes))
 	}

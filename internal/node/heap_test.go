@@ -69,3 +69,11 @@ func TestHeapGoalIsConstantUntilTheLiveHeapNeedsMore(t *testing.T) {
 		runtime.KeepAlive(retained)
 	}
 }
+
+func TestShortageOfPageCacheLimitsOnlyTheGrowthAboveTheGoal(t *testing.T) {
+	for liveMiB, expectedMiB := range map[uint64]int64{40: 152, 100: 152, 112: 164, 160: 224} {
+		if limit := computeShortageLimit(defaultHeapGoal, liveMiB<<20); limit != expectedMiB<<20 {
+			t.Errorf("the limit for %d MiB of live heap is %d MiB, expected %d", liveMiB, limit>>20, expectedMiB)
+		}
+	}
+}

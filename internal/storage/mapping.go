@@ -24,8 +24,8 @@ type Mapping interface {
 	// KeepCached counts as a use of the cached pages of a range, and reads no other. Linux ignores the accesses through
 	// a Mapping, and so evicts its pages in the order in which it read them.
 	KeepCached(offset, length int)
-	// RequestMissing is StartRead for the pages of a range that are not cached, and returns their size.
-	RequestMissing(offset, length int) int
+	// VisitMissing calls visit for each run of pages in a range that are not cached.
+	VisitMissing(offset, length int, visit func(offset, length int))
 	// Preload reads a range into the page cache and waits for it.
 	Preload(offset, length int)
 	// Close invalidates every slice that GetBytes returned.
@@ -95,9 +95,10 @@ func (m osMapping) visitRuns(offset, length int, visit func(start, end int, isCa
 	if length == 0 || !m.readPageStatuses(start, statuses) {
 		return
 	}
+	isUniform := bytes.Count(statuses, statuses[:1]) == len(statuses)
 	for len(statuses) > 0 {
 		count, isCached := 1, isPageCached(statuses[0])
-		if bytes.Count(statuses, statuses[:1]) == len(statuses) {
+		if isUniform {
 			count = len(statuses)
 		}
 		for count < len(statuses) && isPageCached(statuses[count]) == isCached {
@@ -122,14 +123,12 @@ func (m osMapping) KeepCached(offset, length int) {
 	})
 }
 
-func (m osMapping) RequestMissing(offset, length int) (size int) {
+func (m osMapping) VisitMissing(offset, length int, visit func(offset, length int)) {
 	m.visitRuns(offset, length, func(start, end int, isCached bool) {
 		if !isCached {
-			m.StartRead(start, end-start)
-			size += end - start
+			visit(start, end-start)
 		}
 	})
-	return size
 }
 
 func (m osMapping) Preload(offset, length int) {

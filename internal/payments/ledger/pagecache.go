@@ -73,29 +73,25 @@ func (p *preloadState) waitForPreload(entryCount int) {
 // from eviction after its second use, so every other file is then evicted first.
 func (s *store) preloadFiles(files []*dataFile) {
 	for _, accessRange := range []func(storage.Mapping, int, int){storage.Mapping.Preload, storage.Mapping.KeepCached, storage.Mapping.KeepCached} {
-		s.visitRanges(files, func(mapping storage.Mapping, offset, length int) bool {
-			accessRange(mapping, offset, length)
-			return true
-		})
+		s.visitRanges(files, accessRange)
 	}
 }
 
-// visitRanges calls visit for each cacheStepSize of those files that are still mapped. It returns false once visit does, or the store is closed.
-func (s *store) visitRanges(files []*dataFile, visit func(mapping storage.Mapping, offset, length int) bool) bool {
+// visitRanges calls visit for each cacheStepSize of those files that are still mapped.
+func (s *store) visitRanges(files []*dataFile, visit func(mapping storage.Mapping, offset, length int)) {
 	for _, f := range files {
-		for offset, name, continues := 0, f.getName(), true; offset < f.size; offset += cacheStepSize {
+		for offset, name := 0, f.getName(); offset < f.size; offset += cacheStepSize {
 			err := s.readCatalog(func() error {
 				if isAddressTable := f.prefix == ""; isAddressTable || s.mappedFiles[name] != nil {
-					continues = visit(f.mapping, offset, min(cacheStepSize, f.size-offset))
+					visit(f.mapping, offset, min(cacheStepSize, f.size-offset))
 				}
 				return nil
 			})
-			if err != nil || !continues {
-				return false
+			if err != nil {
+				return
 			}
 		}
 	}
-	return true
 }
 
 // cacheRefresher passes over the preferred files, a part per block. It belongs to the goroutine that executes blocks.

@@ -41,7 +41,7 @@ type recordMap struct {
 
 type recordPartition struct {
 	groups []recordGroup
-	// expectedCount is the count for which the partition grows once its initial size is too small.
+	// Once its initial size is too small, the partition grows for half of expectedCount, which lasts while the last overlay is flushed.
 	count, expectedCount int32
 }
 
@@ -77,7 +77,7 @@ func markZeroKeys(keys uint64) uint64 {
 
 func newRecordMap() recordMap { return recordMap{indexHasher: newIndexHasher()} }
 
-// expectCounts lets each partition of the empty map m grow to the size that it needs in previous in one step.
+// expectCounts lets each partition of the empty map m grow to the size that it needs in previous in two steps.
 func (m *recordMap) expectCounts(previous *recordMap) {
 	m.partitions = make([]recordPartition, len(previous.partitions))
 	for number := range m.partitions {
@@ -162,7 +162,7 @@ func (m *recordMap) setRecord(index AccountIndex, value record) {
 func (m *recordMap) growPartition(partition *recordPartition, start AccountIndex) {
 	groupCount := minPartitionGroups + rand.IntN(minPartitionGroups)
 	if len(partition.groups) > 0 {
-		groupCount = max(2*len(partition.groups), 100*int(partition.expectedCount)/(expectedLoadPercent*slotsPerGroup))
+		groupCount = max(2*len(partition.groups), 100*int(partition.expectedCount)/(2*expectedLoadPercent*slotsPerGroup))
 	}
 	groups := make([]recordGroup, groupCount)
 	for index, moved := range m.listRecords(start, start+partitionSize) {

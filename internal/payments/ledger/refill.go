@@ -2,27 +2,42 @@ package ledger
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/bulrush-network/bulrush/internal/payments/ledger/statefile"
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
-// The kernel evicts a small state in runs of megabytes, and a load soon needs all their pages again. A page costs
-// a twentieth as much in a sequential read as in one of its own (journal/decisions/follower-cost.md).
+// A search of a whole small state for missing pages costs as much as 500 requests for cached ones. The kernel evicts
+// runs of megabytes, and a page costs a tenth as much in a sequential read as in one of its own. But where
+// the state does not fit, each such refill only evicts another run (journal/decisions/follower-cost.md).
 const (
-	// A search for missing pages follows the last one after minRefillEntries decoded entries if that found
-	// any, or if a read has missed. Otherwise the distance doubles up to maxRefillEntries.
+	// A search follows the last one after minRefillEntries decoded entries if that found missing pages, or
+	// if a read has missed. Otherwise the distance doubles up to maxRefillEntries.
 	minRefillEntries, maxRefillEntries = 1 << 11, 1 << 16
-	// Each entry adds refillBytesPerEntry to the budget of the refills, up to maxRefillBytes. That bounds their
-	// waste if the state exceeds the memory.
-	refillBytesPerEntry, maxRefillBytes = 1 << 10, 64 << 20
+	// Each entry adds refillBytesPerEntry to the budget of the refills, up to maxRefillBytes.
+	refillBytesPerEntry, maxRefillBytes = 32, 32 << 20
+	// shortagePeriod is the time for which IsPageCacheShort is true after a search.
+	shortagePeriod = 2 * time.Minute
 )
 
-// cacheRefiller requests the evicted pages of a small state. The zero value has its whole budget.
+// shortageEnd is a Unix time in nanoseconds.
+var shortageEnd atomic.Int64
+
+// IsPageCacheShort reports whether a ledger of this process has recently lacked pages of a small state.
+// A little more page cache then saves many reads.
+func IsPageCacheShort() bool { return time.Now().UnixNano() < shortageEnd.Load() }
+
+// cacheRefiller finds the evicted pages of a small state. It requests them at once within its budget,
+// and leaves the others to the reads that need them. The zero value has its whole budget.
 type cacheRefiller struct {
 	mutex sync.Mutex
 	// entryCount is the number of entries since the last search, and entryLimit that before the next.
 	entryCount, entryLimit int
 	spentBytes             int
+	// hasSetPages is set while the trackers have the result of a search, which a state that is no longer small must not keep.
+	hasSetPages bool
 }
 
 // refillPages precedes the reads for entryCount entries of y.
@@ -30,23 +45,40 @@ func (r *cacheRefiller) refillPages(s *store, y *layout, entryCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.entryCount, r.spentBytes = r.entryCount+entryCount, max(0, r.spentBytes-entryCount*refillBytesPerEntry)
-	addresses, records := &s.missTrackers.addresses, &s.missTrackers.records
-	isDue := r.entryCount >= r.entryLimit || addresses.HasMisses() || records.HasMisses()
-	if !isDue || r.entryCount < minRefillEntries || r.spentBytes > maxRefillBytes*7/8 || !s.isSmallState(y) {
+	trackers := &s.missTrackers
+	isDue := r.entryCount >= r.entryLimit || trackers.addresses.HasMisses() || trackers.records.HasMisses()
+	if !isDue || r.entryCount < minRefillEntries {
 		return
 	}
-	previousBytes := r.spentBytes
-	isComplete := s.visitRanges(s.listPreferredFiles(y), func(mapping storage.Mapping, offset, length int) bool {
-		r.spentBytes += mapping.RequestMissing(offset, length)
-		return r.spentBytes < maxRefillBytes
+	r.entryCount, r.entryLimit = 0, min(2*max(r.entryLimit, minRefillEntries), maxRefillEntries)
+	var missing *statefile.PageSet
+	if s.isSmallState(y) {
+		missing = r.searchPages(s, y)
+	} else if !r.hasSetPages {
+		return
+	}
+	r.hasSetPages = missing != nil
+	trackers.addresses.SetMissingPages(missing)
+	trackers.records.SetMissingPages(missing)
+}
+
+// searchPages returns the missing pages that it has not requested, or nil if there are none.
+func (r *cacheRefiller) searchPages(s *store, y *layout) (missing *statefile.PageSet) {
+	s.visitRanges(s.listPreferredFiles(y), func(mapping storage.Mapping, offset, length int) {
+		mapping.VisitMissing(offset, length, func(offset, length int) {
+			if r.entryLimit = minRefillEntries; r.spentBytes+length <= maxRefillBytes {
+				r.spentBytes += length
+				mapping.StartRead(offset, length)
+				return
+			}
+			if missing == nil {
+				missing = new(statefile.PageSet)
+				shortageEnd.Store(time.Now().Add(shortagePeriod).UnixNano())
+			}
+			missing.AddPages(mapping.GetBytes(offset + length)[offset:])
+		})
 	})
-	if r.entryCount, r.entryLimit = 0, min(2*max(r.entryLimit, minRefillEntries), maxRefillEntries); r.spentBytes > previousBytes {
-		r.entryLimit = minRefillEntries
-	}
-	if isComplete {
-		addresses.ClearMisses()
-		records.ClearMisses()
-	}
+	return missing
 }
 
 func (l *Ledger) refillPageCache(entryCount int) {

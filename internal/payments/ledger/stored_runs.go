@@ -45,7 +45,7 @@ func (l *Ledger) storeRun(entries []byte) accountproof.RunLoader {
 
 func (r *storedRun) readEntries() ([]byte, error) {
 	defer runtime.KeepAlive(r)
-	r.mapping.RequestMissing(0, r.size)
+	r.mapping.VisitMissing(0, r.size, r.mapping.StartRead)
 	entries := append([]byte(nil), r.mapping.GetBytes(r.size)...)
 	if storage.UpdateChecksum(0, entries) != r.checksum {
 		return nil, fmt.Errorf("%w: a temporary file with %d bytes of recent changes does not match its checksum", ErrCorrupt, r.size)

@@ -21,7 +21,7 @@ func (memMapping) IsCached(int) bool { return true }
 
 func (memMapping) KeepCached(_, _ int) {}
 
-func (memMapping) RequestMissing(_, _ int) int { return 0 }
+func (memMapping) VisitMissing(_, _ int, _ func(_, _ int)) {}
 
 func (memMapping) Preload(_, _ int) {}
 

@@ -25,6 +25,8 @@ type MissTracker struct {
 	remainingSamples atomic.Int32
 	allocation       sync.Once
 	requests         *pageRequests
+	// missing replaces the samples and requests while it is not nil.
+	missing atomic.Pointer[PageSet]
 }
 
 func (t *MissTracker) recordSample(isCached bool) {
@@ -35,11 +37,17 @@ func (t *MissTracker) recordSample(isCached bool) {
 	}
 }
 
-// ClearMisses ends the requests, once every missing page has been requested by other means.
-func (t *MissTracker) ClearMisses() { t.remainingSamples.Store(0) }
+// SetMissingPages replaces the estimate by the result of a search, until the next call. Only those pages are then requested.
+// With nil, no page is missing, and the samples resume.
+func (t *MissTracker) SetMissingPages(pages *PageSet) {
+	t.remainingSamples.Store(0)
+	t.missing.Store(pages)
+}
 
 // HasMisses reports whether pages should be requested before they are read.
-func (t *MissTracker) HasMisses() bool { return t.remainingSamples.Load() > 0 }
+func (t *MissTracker) HasMisses() bool {
+	return t.remainingSamples.Load() > 0 || t.missing.Load() != nil
+}
 
 func (t *MissTracker) getSamplePeriod() int {
 	if t.remainingSamples.Load() == -maxCachedSamples {
@@ -48,9 +56,9 @@ func (t *MissTracker) getSamplePeriod() int {
 	return samplePeriod
 }
 
-// getRequests returns nil unless pages should be requested.
+// getRequests returns nil unless the samples have missed.
 func (t *MissTracker) getRequests() *pageRequests {
-	if !t.HasMisses() {
+	if t.remainingSamples.Load() <= 0 {
 		return nil
 	}
 	t.allocation.Do(func() { t.requests = new(pageRequests) })
@@ -62,12 +70,43 @@ type pageRequests [1 << 13]atomic.Uint32
 
 // addRange reports whether content has a page that was not requested recently.
 func (r *pageRequests) addRange(content []byte) (isNew bool) {
-	start := uintptr(unsafe.Pointer(&content[0]))
-	for page := start / minPageSize; page <= (start+uintptr(len(content))-1)/minPageSize; page++ {
+	for page, last := getPageRange(content); page <= last; page++ {
 		if slot := &r[page%uintptr(len(r))]; slot.Load() != uint32(page) {
 			slot.Store(uint32(page))
 			isNew = true
 		}
 	}
 	return isNew
+}
+
+// PageSet has one bit for each page of 2 GiB of address space. Pages that share a bit cost at most
+// a needless request or a wait. It is safe for concurrent use.
+type PageSet [1 << 13]atomic.Uint64
+
+func getPageRange(content []byte) (first, last uintptr) {
+	start := uintptr(unsafe.Pointer(&content[0]))
+	return start / minPageSize, (start + uintptr(len(content)) - 1) / minPageSize
+}
+
+func (s *PageSet) locatePage(page uintptr) (word *atomic.Uint64, mask uint64) {
+	return &s[page/64%uintptr(len(s))], 1 << (page % 64)
+}
+
+// AddPages adds the pages of content, without reading them.
+func (s *PageSet) AddPages(content []byte) {
+	for page, last := getPageRange(content); page <= last; page++ {
+		word, mask := s.locatePage(page)
+		word.Or(mask)
+	}
+}
+
+// removePages reports whether s had a page of content.
+func (s *PageSet) removePages(content []byte) (found bool) {
+	for page, last := getPageRange(content); page <= last; page++ {
+		if word, mask := s.locatePage(page); word.Load()&mask != 0 {
+			word.And(^mask)
+			found = true
+		}
+	}
+	return found
 }

@@ -14,7 +14,8 @@ const cacheLineSize = 64
 // it also requests each page as it is added, so that the disk overlaps them. It changes no result.
 type Prefetcher struct {
 	tracker *MissTracker
-	// requests is nil unless pages are requested.
+	// Pages are requested if missing has them or, while that is nil, if requests is set.
+	missing  *PageSet
 	requests *pageRequests
 	// skipCount is the number of ranges before the next sample.
 	skipCount int
@@ -26,6 +27,7 @@ type Prefetcher struct {
 
 // Start prepares p, which must be the zero value.
 func (p *Prefetcher) Start(tracker *MissTracker) {
+	p.missing = tracker.missing.Load()
 	p.tracker, p.requests, p.skipCount = tracker, tracker.getRequests(), rand.IntN(tracker.getSamplePeriod())
 }
 
@@ -34,12 +36,16 @@ func (p *Prefetcher) Start(tracker *MissTracker) {
 func (p *Prefetcher) StartRequests(tracker *MissTracker) bool {
 	p.Start(tracker)
 	p.loadsNone = true
-	return p.requests != nil
+	return p.missing != nil || p.requests != nil
 }
 
 // addRange adds each cache line of content, which is at fileOffset in mapping.
 func (p *Prefetcher) addRange(mapping storage.Mapping, fileOffset int, content []byte) {
-	if p.requests == nil || p.requests.addRange(content) {
+	if p.missing != nil {
+		if p.missing.removePages(content) {
+			mapping.StartRead(fileOffset, len(content))
+		}
+	} else if p.requests == nil || p.requests.addRange(content) {
 		if p.skipCount--; p.skipCount < 0 {
 			p.tracker.recordSample(mapping.IsCached(fileOffset))
 			p.skipCount = p.tracker.getSamplePeriod() - 1

@@ -9,13 +9,13 @@ type countingMapping struct {
 	requestCount int
 }
 
-func (m *countingMapping) GetBytes(length int) []byte  { return m.content[:length] }
-func (m *countingMapping) StartRead(_, _ int)          { m.requestCount++ }
-func (m *countingMapping) IsCached(int) bool           { return m.isCached }
-func (m *countingMapping) KeepCached(_, _ int)         {}
-func (m *countingMapping) RequestMissing(_, _ int) int { return 0 }
-func (m *countingMapping) Preload(_, _ int)            {}
-func (m *countingMapping) Close()                      {}
+func (m *countingMapping) GetBytes(length int) []byte              { return m.content[:length] }
+func (m *countingMapping) StartRead(_, _ int)                      { m.requestCount++ }
+func (m *countingMapping) IsCached(int) bool                       { return m.isCached }
+func (m *countingMapping) KeepCached(_, _ int)                     {}
+func (m *countingMapping) VisitMissing(_, _ int, _ func(_, _ int)) {}
+func (m *countingMapping) Preload(_, _ int)                        {}
+func (m *countingMapping) Close()                                  {}
 
 func TestPagesAreRequestedOnlyAfterAMissAndOnlyOnce(t *testing.T) {
 	const pageCount = 2 * samplePeriod
