@@ -61,7 +61,8 @@ type backlogQueue struct {
 	blockedAt time.Time
 }
 
-func (q *backlogQueue) isBlocked(now time.Time) bool { return now.Sub(q.blockedAt) < blockedDuration }
+// isBlocked also reports an overload after at, if that is in the past.
+func (q *backlogQueue) isBlocked(at time.Time) bool { return at.Sub(q.blockedAt) < blockedDuration }
 
 func (s *submitter) getBacklog(member *submission) *backlogQueue {
 	if member.wasExpired {

@@ -96,10 +96,13 @@ func (s *submitter) recordLatency(successful *attempt, now time.Time) {
 		sample := entryTimes{now.Sub(successful.startedAt), s.hedging.computeExcess(successful.startedAt, now)}
 		successful.target.recordSample(successful.claim.Height, sample, s.hedging.median)
 	}
-	switch sinceHedge := now.Sub(finished.sentAt); {
+	switch start, sinceHedge := finished.attempts[0].startedAt, now.Sub(finished.sentAt); {
 	case finished.suspect == nil || sinceHedge >= 2*s.hedging.delay:
 	case sinceHedge < s.hedging.lowerQuartile/2 && !isLatestCopy:
 		sampleNode() // A result that precedes any effect of the hedge shows a slow node, not a faulty one.
+	case s.backlog.isBlocked(start) && finished.suspect.progressAt.After(start):
+		// In an overload, a node with results only has a long queue. Growing periods of avoidance would leave too few nodes.
+		finished.suspect.recordSample(s.knownHeight, entryTimes{now.Sub(start), s.hedging.computeExcess(start, now)}, s.hedging.median)
 	default:
 		finished.suspect.recordFault(lateAvoidance)
 		finished.suspect.recordFailure()

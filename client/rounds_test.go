@@ -184,3 +184,22 @@ func TestExcessFollowsTheMedianLatency(t *testing.T) {
 		t.Errorf("the excess of an unused node is %s at ten times the median latency, expected 500ms", excess)
 	}
 }
+
+func TestNodeWithALongQueueIsNotAvoidedInAnOverload(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		client, err := New(Config{Network: parseNetwork(t, rpctest.NewChain(t, "test")), Nodes: []string{"http://first.test", "http://second.test"}})
+		expectNoError(t, err)
+		s, slow, quick, now := client.submitter, client.nodes.nodes[0], client.nodes.nodes[1], time.Now()
+		hedged := &submission{threshold: DefaultThreshold, suspect: slow, hedgeCount: 1, sentAt: now.Add(-time.Second)}
+		hedged.attempts = []*attempt{
+			{submission: hedged, target: slow, startedAt: now.Add(-4 * time.Second)},
+			{submission: hedged, target: quick, startedAt: hedged.sentAt, claim: &api.Result{Height: 1}},
+		}
+		if slow.progressAt = now.Add(-time.Second); isOverloaded {
+			s.backlog.blockedAt = now.Add(-3 * time.Second)
+		}
+		if s.recordLatency(hedged.attempts[1], now); slow.isAvoided(now) == isOverloaded {
+			t.Errorf("with isOverloaded %t, the avoidance of the slower node is %t, expected the opposite", isOverloaded, slow.isAvoided(now))
+		}
+	}
+}
