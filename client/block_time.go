@@ -42,6 +42,8 @@ type chainClock struct {
 
 	mutex   sync.Mutex
 	reading clockReading
+	// nextReading, unless it is nil, is closed at the next recordTime.
+	nextReading chan struct{}
 }
 
 func (c *chainClock) agreesWithLocalClock(blockTime Timestamp) bool {
@@ -54,6 +56,15 @@ func (c *chainClock) getReading() (reading clockReading, isRecent bool) {
 	return c.reading, time.Since(c.reading.readAt) < c.window/maxAgeDivisor
 }
 
+func (c *chainClock) watchReading() <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.nextReading == nil {
+		c.nextReading = make(chan struct{})
+	}
+	return c.nextReading
+}
+
 // recordTime takes a certified time that is known to be recent.
 func (c *chainClock) recordTime(certified Timestamp) clockReading {
 	c.mutex.Lock()
@@ -62,6 +73,10 @@ func (c *chainClock) recordTime(certified Timestamp) clockReading {
 	c.reading = clockReading{certified: certified, estimated: certified.ToTime(), readAt: now}
 	if c.agreesWithLocalClock(certified) && now.After(c.reading.estimated) {
 		c.reading.estimated = now.Round(0)
+	}
+	if c.nextReading != nil {
+		close(c.nextReading)
+		c.nextReading = nil
 	}
 	return c.reading
 }
@@ -74,6 +89,7 @@ func (c *Client) GetBlockTime(ctx context.Context) (time.Time, error) {
 }
 
 // readChainClock repeats a failed query until options.Timeout, unless options.MaxRefusals is set.
+// It also ends at any proof with a recent time, because the first results after a stall precede the next query.
 func (c *Client) readChainClock(ctx context.Context, options SubmitOptions) (_ clockReading, err error) {
 	if reading, isRecent := c.chainClock.getReading(); isRecent {
 		return reading, nil
@@ -81,13 +97,22 @@ func (c *Client) readChainClock(ctx context.Context, options SubmitOptions) (_ c
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(max(options.Timeout, 0), c.chainClock.window+DefaultTimeout))
 	defer cancel()
 	for retryCount := 0; ctx.Err() == nil; retryCount++ {
+		nextReading := c.chainClock.watchReading()
+		if reading, isRecent := c.chainClock.getReading(); isRecent {
+			return reading, nil
+		}
 		// The query outlives ctx, because other payments may wait for it.
 		select {
 		case response := <-c.chainClock.queries.DoChan("", func() (any, error) { return c.queryChainClock() }):
 			if err = response.Err; err == nil || options.MaxRefusals > 0 || c.lifetime.Err() != nil {
 				return response.Val.(clockReading), err
 			}
-			_ = waitForDuration(ctx, c.submitter.retryDelay<<min(retryCount, maxBackoffShift)) // The loop checks ctx.
+			select {
+			case <-time.After(c.submitter.retryDelay << min(retryCount, maxBackoffShift)):
+			case <-nextReading:
+			case <-ctx.Done():
+			}
+		case <-nextReading:
 		case <-ctx.Done():
 		}
 	}

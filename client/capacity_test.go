@@ -141,3 +141,19 @@ func TestWaitForCapacityEndsWithItsContextAndItsClient(t *testing.T) {
 		}
 	})
 }
+
+func TestProofAfterAStallEndsTheWaitForABlockTime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := rpctest.NewChain(t, "test")
+		ledger.AdvanceTime(0)
+		client, _ := startClient(t, ledger, Config{}, nil)
+		time.Sleep(testWindow / 3)
+		const resumeAfter = pageRetryDelay + pageRetryDelay/4
+		time.AfterFunc(resumeAfter, func() { client.SubmitAsync(signTransfer(ledger, 0, 0, 1), SubmitOptions{}, func(Result) {}) })
+		start := time.Now()
+		_, err := client.GetBlockTime(t.Context())
+		if waited := time.Since(start); err != nil || waited < resumeAfter || waited > resumeAfter+pageRetryDelay/4 {
+			t.Errorf("GetBlockTime ended with %v after %s, expected the time of the first result, after %s", err, waited, resumeAfter)
+		}
+	})
+}
