@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
@@ -9,9 +10,21 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/leases"
 )
 
+// minStallDuration is the lowest result of GetStallDuration.
+const minStallDuration = time.Second
+
+// GetStallDuration returns the time without a new round that counts as a stall. It grows with the usual duration of a round.
+func (c *Core) GetStallDuration() time.Duration {
+	return c.config.Timing.MinRound + max(minStallDuration, 2*c.pacemaker.GetTimeout())
+}
+
 // recordPendingChanges updates changeRounds after the node has signed a unit of round.
 func (c *Core) recordPendingChanges(round chain.Round) {
 	previousRounds, pending := c.changeRounds, c.config.Host.ListChanges()
+	if c.now > c.challengesExpireAt {
+		previousRounds = nil
+	}
+	c.challengesExpireAt = c.now + c.GetStallDuration()
 	if c.changeRounds = nil; len(pending) != 0 {
 		c.changeRounds = make(map[*membership.Change]chain.Round, len(pending))
 	}
@@ -24,11 +37,11 @@ func (c *Core) recordPendingChanges(round chain.Round) {
 	}
 }
 
-// findOwnUnit returns the last own unit that is at least age rounds before round, or else the first one. The node has signed a unit.
+// findOwnUnit returns the last own unit that is at least age rounds before round, or else the last one of its first round. The node has signed a unit.
 func (c *Core) findOwnUnit(round, age chain.Round) *dag.Unit {
 	units := c.graph.GetChain(c.config.Self)
-	for _, unit := range slices.Backward(units) {
-		if unit.Body.Round+age <= round {
+	for _, unit := range slices.Backward(units[1:]) {
+		if unit.Body.Round+age <= round || unit.Body.Round == units[0].Body.Round {
 			return unit
 		}
 	}
@@ -39,8 +52,9 @@ func (c *Core) findOwnUnit(round, age chain.Round) *dag.Unit {
 //
 // The round of a unit does not show when its creator last ran, since rounds do not advance in a stall. Citations do: the challenge
 // is an own unit that the node signed after it had received the changes, so a validator that cites it has run since.
+// A stall expires all earlier challenges, which bounds their age by the monotonic clock.
 func (c *Core) addChanges(panorama *dag.Panorama, block *chain.Block) {
-	if len(c.changeRounds) == 0 {
+	if len(c.changeRounds) == 0 || c.now > c.challengesExpireAt {
 		return
 	}
 	// The older challenge is for validators that lag.

@@ -40,8 +40,10 @@ type roundState struct {
 	hasHedged bool
 	// recoveryEndRound is the first round that may be idle again after a stall or a restart.
 	recoveryEndRound chain.Round
-	// changeRounds maps each pending membership change to the round of the first own unit that followed its receipt.
+	// changeRounds maps each pending membership change to the round of the first own unit that followed its receipt and the last stall.
 	changeRounds map[*membership.Change]chain.Round
+	// challengesExpireAt is the time after which changeRounds is outdated, unless the node signs another unit by then.
+	challengesExpireAt time.Duration
 
 	// highestRound is the highest round of an accepted unit.
 	highestRound chain.Round

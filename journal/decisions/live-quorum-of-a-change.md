@@ -9,7 +9,10 @@
 | Count only units of rounds after the one in which the leader got the change | Not built. A leader that resumes from a pause gets the change in a round that the others left long ago. |
 | Order the change in one block, and apply it in a later one | Not built. It is a validity rule, so it also binds hostile leaders, but it needs a new block format and does nothing for chains under rules version 2. |
 | Require citations of the own unit of four rounds ago | Shipped first. In seed 1986 of the suite `changes`, the peers of a validator that is a quorum alone lag by several rounds, so its removal never applied. |
-| **Require citations of an own unit, and steady arrivals** | Chosen. |
+| Require citations of an own unit, and steady arrivals | Shipped second. It measured the unit's age only in rounds, so [a stall could lie between the citations and the proposal](../bugs/pending-change-outlasted-a-stall.md). |
+| Also limit that unit's age to a constant | Not built. The older challenge needs 16 idle rounds, or 4 s, and so would miss shorter stalls. |
+| Also limit each interval between own units to a constant | With 1 s, no change applied at a one-way delay of 800 ms, or with `min_round = "1.5s"`. |
+| **Also limit each such interval by the leader timeout** | Chosen. |
 
 **The rule** (`Core.addChanges`). The *challenge* is the leader's own unit of 4 rounds ago or, if that gives no change, of 16 rounds ago. The leader proposes only changes that it held when it signed that unit, and counts a validator only if
 
@@ -17,7 +20,11 @@
 2. new units of the validator arrived in the last 4 rounds, and 8 to 12 rounds ago. Arrivals, unlike the rounds of the units, do not depend on a constant lag.
 
 Without the second condition, a change that waits for an absent validator applies at its return, by the response of one that failed just before the stall.
-The rule uses no clock and no detection of a stall, and holds under every rules version.
 
-**Limits.** Validators that fail after their response, in the few rounds before the change is final, still count. No rule can exclude that, since they could as well fail just after it.
+A challenge expires once the node has signed nothing for `min_round` plus two leader timeouts, or at least 1 s, by its monotonic clock. The timeout is the one from before that interval. One measurement thus covers a stall, a pause and a partition, and a restart keeps no challenge.
+The rule holds under every rules version.
+
+**Cost.** No change applies while every round exceeds twice `max_timeout` (8 s by default). With an `idle_round` above 1 s, each idle round expires the challenges, so a pending change causes four prompt rounds after it.
+
+**Limits.** Validators that fail after their response, in the few rounds before the proposal or at any time after it, still count. No rule can exclude that, since they could as well fail just after the change is final.
 Validity is unchanged, so a hostile leader can still use the 16-round window for a change that its signers have submitted. It can do similar harm by counting as active and then stopping.
