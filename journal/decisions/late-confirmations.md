@@ -12,3 +12,5 @@ A summit proof needs only signed headers. A collector now adds a late header to 
 | Count them only in early proofs, which are not logged | Chosen. |
 
 `bulrush-sim latency --scenario uneven --duration 15s`, 60 validators, seeds 1 to 4, p99 with early results: 325, 484, 460 and 595 ms before, and 275, 484, 450 and 565 after.
+In one run of `fork-bomb` that switched the change every 3 s, the blocks whose collector missed the level had a median latency of 222 ms without it (9 blocks) and 192 with it (22). Others had 150.
+The first blocks of an era gained nothing, and the run's p99 was set by other events.

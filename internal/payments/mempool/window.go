@@ -18,10 +18,10 @@ const (
 	windowGrowthDivisor = 16
 
 	// A full block should take targetBlockInterval, or baseIntervalFactor times as long as a small one if that is more.
-	targetBlockInterval = time.Second / 3
+	targetBlockInterval = 450 * time.Millisecond
 	baseIntervalFactor  = 3
-	// Up to maxAmortizingInterval, the factor is amortizingFactor. The fixed time of a round doubles under a backlog, and
-	// would then leave the payload a third of the interval (journal/decisions/saturated-rounds.md).
+	// Up to maxAmortizingInterval, the factor is amortizingFactor, because the fixed time of a round
+	// doubles under a backlog (journal/decisions/saturated-rounds.md).
 	amortizingFactor      = 8
 	maxAmortizingInterval = 750 * time.Millisecond
 	// The rate is the median of rateSampleCount blocks, and the base interval the lower quartile of up to baseSampleCount.

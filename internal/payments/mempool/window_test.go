@@ -93,8 +93,7 @@ func TestWindowFollowsTheTimePerByte(t *testing.T) {
 		// A block takes lightTime, and under the load loadedTime, plus timePerKiB. Every fifth block's time is moved by skew.
 		lightTime, loadedTime, skew, expectedInterval time.Duration
 	}{
-		"short rounds":                 {50 * millisecond, 50 * millisecond, 0, 400 * millisecond},
-		"very short rounds":            {30 * millisecond, 30 * millisecond, 0, targetBlockInterval},
+		"short rounds":                 {50 * millisecond, 50 * millisecond, 0, targetBlockInterval},
 		"several sites":                {100 * millisecond, 100 * millisecond, 0, maxAmortizingInterval},
 		"long round trips":             {300 * millisecond, 300 * millisecond, 0, 900 * millisecond},
 		"rounds slow down in the load": {50 * millisecond, 600 * millisecond, 0, 1020 * millisecond},
