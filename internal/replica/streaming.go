@@ -20,6 +20,7 @@ import (
 //  4. that leader proposes the parts that most hold, followed by the forwards that it has left (part_selection.go).
 //
 // Each validator decides from the recent blocks whether it streams. They need not agree: a leader uses every forward, whenever it arrives.
+// But most disseminators do not lead, so a validator whose early forwards bring no parts pauses them.
 
 const (
 	leadRounds = 2
@@ -29,6 +30,9 @@ const (
 	streamingEndPercent               = 55
 	// These are the time constants of the load. It falls slowly, because streaming begins with two small blocks.
 	loadRiseRounds, loadDecayRounds = 2, 8
+	// From maxMissingParts in a row, each early forward without a part pauses them. The pause begins
+	// at minPauseRounds, because the others may be about to stream too, and doubles maxPauseShift times.
+	maxMissingParts, minPauseRounds, maxPauseShift = 4, 4, 4
 )
 
 // StreamingConfig has what the decision to stream depends on, beside the load.
@@ -48,10 +52,18 @@ type streamingState struct {
 	round      chain.Round
 	// awaitedParts has, for each recent round for which this node has forwarded early, the disseminator.
 	awaitedParts map[chain.Round]chain.ValidatorIndex
+	// uncheckedRounds are the keys of awaitedParts for which this node has sent entries, until that round is over.
+	uncheckedRounds []chain.Round
+	earlyForwardState
 	// isDue is set until the early forward and the own part of round have left.
 	isDue bool
 	disseminatorState
 	selectionState
+}
+
+// earlyForwardState outlasts an era.
+type earlyForwardState struct {
+	missingPartCount, pausedRoundCount int
 }
 
 func (r *Replica) getTurn(round chain.Round) application.Turn {
@@ -83,11 +95,15 @@ func (r *Replica) updateStreaming() {
 func (r *Replica) enterStreamingRound() {
 	state, round := &r.streaming, r.core.GetRound()
 	if state.awaitedParts == nil || state.era != r.era {
-		*state = streamingState{isActive: state.isActive, blockBytes: state.blockBytes, era: r.era, awaitedParts: map[chain.Round]chain.ValidatorIndex{}}
+		*state = streamingState{
+			isActive: state.isActive, blockBytes: state.blockBytes, earlyForwardState: state.earlyForwardState,
+			era: r.era, awaitedParts: map[chain.Round]chain.ValidatorIndex{},
+		}
 	} else if state.round == round {
 		return
 	}
 	state.round, state.isDue = round, true
+	r.countMissingParts()
 	if !r.stages.verify.hasJob(StageValidatePayload) {
 		r.payloads.parts.releaseParts(r.getOldestCitableRound())
 	}
@@ -102,6 +118,25 @@ func (r *Replica) enterStreamingRound() {
 	}
 	r.config.Application.ReleaseTurns(releasedTurn)
 	r.updateStreaming()
+}
+
+// countMissingParts checks the early forwards for the rounds before the current one. Only punctual validators are sent parts.
+func (r *Replica) countMissingParts() {
+	state := &r.streaming
+	state.pausedRoundCount = max(0, state.pausedRoundCount-1)
+	state.uncheckedRounds = slices.DeleteFunc(state.uncheckedRounds, func(round chain.Round) bool {
+		switch {
+		case round >= state.round:
+			return false
+		case r.payloads.parts.findSentPart(state.awaitedParts[round], round) != nil:
+			state.earlyForwardState = earlyForwardState{}
+		case r.core.IsPunctual(r.self):
+			if state.missingPartCount++; state.missingPartCount >= maxMissingParts {
+				state.pausedRoundCount = minPauseRounds << min(state.missingPartCount-maxMissingParts, maxPauseShift)
+			}
+		}
+		return true
+	})
 }
 
 // hasForwardedEarly reports whether an early forward replaces forward. Any leader of the round can cite its part.
@@ -146,7 +181,7 @@ func (r *Replica) forwardEarly() {
 	state := &r.streaming
 	target := state.round + leadRounds + r.core.CountLateRounds()
 	disseminator, found := r.chooseDisseminator(target)
-	if _, isAwaited := state.awaitedParts[target]; isAwaited || !found {
+	if _, isAwaited := state.awaitedParts[target]; isAwaited || !found || (state.pausedRoundCount > 0 && disseminator != r.self) {
 		return
 	}
 	if state.awaitedParts[target] = disseminator; disseminator == r.self {
@@ -154,6 +189,7 @@ func (r *Replica) forwardEarly() {
 	}
 	if entries := r.collectForward(r.core.GetHead(), target); entries != nil {
 		r.sendRoundMessage(wire.Encode(r.era, &wire.Forward{Entries: entries}), disseminator)
+		state.uncheckedRounds = append(state.uncheckedRounds, target)
 	}
 }
 

@@ -77,6 +77,8 @@ type NodeSpec struct {
 	Latency   time.Duration
 	Bandwidth int64
 	Site      int
+	// NeverStreams makes the node report a shared core to replica.StreamingConfig.
+	NeverStreams bool
 	// SlowLink may be nil.
 	SlowLink *SlowLink
 	// DiskCap is the limit of its block store.

@@ -8,8 +8,9 @@ import (
 )
 
 // getStreamingConfig ignores shared cores after EnableStreaming.
-func (s *Scenario) getStreamingConfig() replica.StreamingConfig {
-	return replica.StreamingConfig{PayloadScale: s.PayloadScale, IsCoreShared: func() bool { return s.Costs.NodesPerCore > 1 && s.PayloadScale == 0 }}
+func (s *Scenario) getStreamingConfig(neverStreams bool) replica.StreamingConfig {
+	isCoreShared := func() bool { return neverStreams || (s.Costs.NodesPerCore > 1 && s.PayloadScale == 0) }
+	return replica.StreamingConfig{PayloadScale: s.PayloadScale, IsCoreShared: isCoreShared}
 }
 
 // EnableStreaming makes leaders stream parts at a load of a few entries per round. Streaming then begins and ends with that load.
