@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A lag above maxToleratedLag delays a transfer by more than a retry at another node does.
-	maxToleratedLag = 350 * time.Millisecond
+	// Above maxToleratedLag, a transfer usually waits longer than a retry at another node takes.
+	maxToleratedLag = 250 * time.Millisecond
 	// A larger lag causes redirects for redirectFactor times as long, up to maxRedirectDuration.
 	// It usually recurs, and a validator that cannot follow the rounds measures none.
 	redirectFactor, maxRedirectDuration = 4, 5 * time.Second

@@ -26,8 +26,6 @@ on machines that hold `burst` with a p99 of 1.3 s. All full-size figures are sin
 | A pool keeps its capacity while the pipeline is empty. | The three blocks after an era's end were 100, 73 and 0% full, and are now full. | `TestBlocksStayFullWhileThePipelineRefills` |
 | A validator that follows certified blocks relays each entry once. | 63 copies of 10 entries, now at most 15. Among 300 validators, only 3% of its batches had met a leader, by calculation. | `TestValidatorOutsideTheLiveRoundsSendsEachEntryOnce` |
 
-RESULTS
-
 ## The redirect
 
 | signal of a lag | verdict |
@@ -37,7 +35,7 @@ RESULTS
 | The bundles that the oldest own unit has missed, times the round estimate | Chosen. Each bundle has a quorum, so no fault of the whole network raises it at most validators. |
 
 At 11,000/s, 0.4% of the transfers that a node took without a lag needed over 1.9 s, 23% of those at 150 to 250 ms, 46% at 250 to 350 ms, and 80% or more above that.
-A redirect costs the client about 400 ms, so the limit is 350 ms.
+A redirect costs the client about 400 ms, so the limit, at first 350 ms, is 250.
 
 A client with one node must still be served. The node remembers one refused transfer per address, and exempts the address if that one returns.
 A table of all refused ids was not built, because a flood could overwrite it.

@@ -82,7 +82,7 @@ func TestValidatorOutsideTheLiveRoundsSendsEachEntryOnce(t *testing.T) {
 func TestMostValidatorsEstimateNoLagAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	const validatorCount, faultStart, faultDuration, duration = 16, 4 * time.Second, 6 * time.Second, 18 * time.Second
-	const sampleInterval, minLag = 20 * time.Millisecond, 300 * time.Millisecond
+	const sampleInterval, minLag = 20 * time.Millisecond, 250 * time.Millisecond
 	for _, fault := range []Fault{
 		{Kind: FaultKill, Nodes: listIndexes(0, validatorCount)},
 		{Kind: FaultKill, Nodes: listIndexes(0, validatorCount/2)},
