@@ -48,6 +48,9 @@ type changePool struct {
 	pending        []*pendingChange
 	checkedEra     chain.Era
 	observerBudget tokenbucket.Bucket
+	// The validator has entered rounds without a stall since steadySince, and stalls if it enters no other by steadyUntil.
+	// Both are 0 until the process has entered a round.
+	steadySince, steadyUntil time.Duration
 	changeRelay
 }
 
@@ -180,19 +183,34 @@ func (r *Replica) SubmitChange(now time.Duration, change *membership.Change) err
 	return nil
 }
 
-// handleTimedChange ignores a message that has waited past its deadline, for example in the socket of this node
-// while it was paused. Other validators may have refused the change since.
+// recordNewRound updates steadySince and steadyUntil.
+func (r *Replica) recordNewRound() {
+	if r.now > r.changes.steadyUntil {
+		r.changes.steadySince = r.now
+	}
+	r.changes.steadyUntil = r.now + r.config.Timing.IdleRound + r.core.GetStallDuration()
+}
+
+// hasStalledWithin reports whether this validator was paused, cut off or without a quorum in the last duration. The others may
+// then have refused a change for its absence, which its own view of the activity does not show.
+func (r *Replica) hasStalledWithin(duration time.Duration) bool {
+	return !r.isFollower() && r.changes.steadyUntil != 0 && (r.now > r.changes.steadyUntil || r.now-duration < r.changes.steadySince)
+}
+
+// handleTimedChange ignores a message that has waited past its deadline. Other validators may have refused the change since.
 func (r *Replica) handleTimedChange(peer transport.PeerID, encoded []byte) {
 	reader := codec.NewReader(encoded)
-	if deadline := chain.Timestamp(reader.ReadUint64()); reader.Err() != nil {
+	if deadline, wallTime := chain.Timestamp(reader.ReadUint64()), r.config.GetWallTime(); reader.Err() != nil {
 		r.penalizePeer(peer, fmt.Errorf("deadline of a membership change: %w", reader.Err()))
-	} else if r.config.GetWallTime() <= deadline {
-		r.handleChange(peer, reader.ReadBytes(reader.Len()))
+	} else if wallTime <= deadline {
+		remaining := min(deadline, wallTime.Add(observerChangeTimeout)) - wallTime
+		r.handleChange(peer, reader.ReadBytes(reader.Len()), observerChangeTimeout-time.Duration(remaining)*time.Millisecond)
 	}
 }
 
 // handleChange takes a change from a validator, or from an observer, for which this node then spreads it.
-func (r *Replica) handleChange(peer transport.PeerID, encoded []byte) {
+// age is the time since its submission at an observer.
+func (r *Replica) handleChange(peer transport.PeerID, encoded []byte, age time.Duration) {
 	cost, isFromValidator := countChangeTokens(encoded), int(peer) < r.validators.Len()
 	switch held := r.changes.findChange(encoded); {
 	case isFromValidator && (!r.isValidator || held != nil):
@@ -213,7 +231,7 @@ func (r *Replica) handleChange(peer transport.PeerID, encoded []byte) {
 		// Its sender may have another block time or other standings, so a refusal is no fault.
 		// A validator has accepted the change, so this node holds it whoever is active.
 		if isFromValidator && (r.changes.isSuperseded(changes[0]) || r.checkChange(changes[0], r.buildChangeContext()) != nil) ||
-			!isFromValidator && (r.isObsolete(changes[0]) || r.checkSubmission(changes[0]) != nil) {
+			!isFromValidator && (r.hasStalledWithin(age) || r.isObsolete(changes[0]) || r.checkSubmission(changes[0]) != nil) {
 			return
 		}
 		err = changes[0].VerifySignatures(r.config.Network.ChainID, r.config.Verifier)

@@ -35,7 +35,7 @@ func (r *Replica) HandleMessage(now time.Duration, peer transport.PeerID, encode
 	case !r.links.areSparse && r.checkFlood(now, peer):
 	case r.screenEpoch(peer, encoded):
 	case encoded[0] == kindChange:
-		r.handleChange(peer, encoded[1:])
+		r.handleChange(peer, encoded[1:], observerChangeTimeout)
 	case encoded[0] == kindTimedChange:
 		r.handleTimedChange(peer, encoded[1:])
 	case encoded[0] == kindSubscription:

@@ -77,6 +77,7 @@ func (r *Replica) trackProgress() {
 		// The first round of an era counts as one.
 		r.participation.residualRoundCount -= max(int(r.core.GetRound())-int(r.participation.lastRound), 1)
 		r.participation.lastRound, r.participation.roundEnteredAt = r.core.GetRound(), r.now
+		r.recordNewRound()
 	}
 	isLiveRound := isNewRound && !isBehind && !r.participation.wasBehind && (!r.participation.hasJoinedStall || r.participation.residualRoundCount < 0)
 	switch {

@@ -5,10 +5,14 @@
 **Cause.** The archive's message waited in the paused validator's socket. An observer limited the time of sending, but nothing limited the age at receipt.
 
 **Fix.** From rules version 3 on, an observer's message has a deadline, 5 s after the submission by its clock or its last block's time, whichever is later. A validator ignores it afterwards.
-Detecting the pause at the receiver would not do, since TCP delays a message through a partition too. A height in place of the time would not either, since the paused validator's own height is as old.
+That covers a delay on the observer's link. A height in place of the time would not do, since the paused validator's own height is as old.
 
-**What remains.** A submission is in flight for those 5 s, and one to a validator's own API until that responds. A refusal at another node in that time does not cancel it. Under rules version 2, observers send no deadline, since 0.5.0 would ignore the message.
+A second test showed that the deadline alone left the case open for a validator that resumes within the 5 s. The first fix had hidden that, by lengthening its test's pause from 7 s to 9 s.
+A validator now also ignores an observer's change unless it has entered rounds without a stall since the submission. The deadline gives that time, and a message without one counts as 5 s old, which covers pauses under rules version 2 too.
 
-**Cost.** A new optional message kind. A validator whose clock is over 5 s ahead ignores observers' changes, and gets them from the other validators.
+**What remains** (`TestKnownIssueChangeThatACutOffValidatorHoldsIsRefusedByAnother`). A refusal does not cancel a submission at another node. A validator may have accepted that one just before it was cut off, or an observer's copy may be delayed by its link, by a pause shorter than a stall (1.3 s by default), or by a pause before a process's first round.
+Two alternatives were not built. A notice of the refusal can arrive after the change's block, and gives each validator a veto. Delaying the refusal does not help against a holder that is cut off for longer. A final refusal needs a block that records it.
 
-**Tests.** `TestPausedValidatorIgnoresAChangeThatHasWaitedInItsSocket`, which replaces the expected failure and submits at the observer instead of injecting its message, and `TestObserverWithASlowClockPassesAChangeOn`.
+**Cost.** A new optional message kind. A validator whose clock is over 5 s ahead ignores observers' changes, and gets them from the other validators. In a stall, a submission at an observer has no effect, so the client must repeat it, as the command line does.
+
+**Tests.** `TestPausedValidatorIgnoresAChangeThatHasWaitedInItsSocket` (pauses of 7 s and 9 s, under both rules versions), `TestValidatorTakesAnObserversChangeOnlyUntilItsDeadline` and `TestObserverWithASlowClockPassesAChangeOn`.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // submitChange returns the cause of the refusal, or "".
@@ -357,9 +359,19 @@ func TestChangeCountsNoValidatorThatHasFailedBeforeOrInAStall(t *testing.T) {
 // An observer's message waits in the socket of a paused validator, while another one refuses the change.
 func TestPausedValidatorIgnoresAChangeThatHasWaitedInItsSocket(t *testing.T) {
 	t.Parallel()
+	for _, rules := range []chain.RulesVersion{chain.RulesVersion2, chain.RulesVersion3} {
+		// The message's deadline lies between the ends of these pauses.
+		for _, duration := range []time.Duration{7 * time.Second, 9 * time.Second} {
+			t.Run(fmt.Sprintf("rules version %d, pause of %s", rules, duration), func(t *testing.T) { checkChangeInASocket(t, rules, duration) })
+		}
+	}
+}
+
+func checkChangeInASocket(t *testing.T, rules chain.RulesVersion, pauseDuration time.Duration) {
 	scenario := newGovernedScenario(4)
 	observer := scenario.AddJoiner()
-	scenario.MinDuration, scenario.Faults = 25*time.Second, []Fault{{Kind: FaultPause, Nodes: []int{3}, Start: 3 * time.Second, Duration: 9 * time.Second}}
+	scenario.Parameters.Rules, scenario.AnnouncedRules = rules, rules
+	scenario.MinDuration, scenario.Faults = 25*time.Second, []Fault{{Kind: FaultPause, Nodes: []int{3}, Start: 3 * time.Second, Duration: pauseDuration}}
 	scenario.script = func(r *run) {
 		r.runAt(3*time.Second+deadConnectionTimeout-100*time.Millisecond, func() {
 			if r.nodes[observer].links[3].connectionID == 0 {
@@ -376,6 +388,26 @@ func TestPausedValidatorIgnoresAChangeThatHasWaitedInItsSocket(t *testing.T) {
 	result := runChecked(t, scenario)
 	requireFault(t, result, FaultPause)
 	requireEpoch(t, result, 0)
+}
+
+// Validator 3 accepts a client's change while it cannot send, so validator 0 does not know of it.
+func TestKnownIssueChangeThatACutOffValidatorHoldsIsRefusedByAnother(t *testing.T) {
+	t.Parallel()
+	scenario := newGovernedScenario(4)
+	scenario.MinDuration, scenario.Faults = 25*time.Second, []Fault{{Kind: FaultPartition, Nodes: []int{3}, Start: 3 * time.Second, Duration: 7 * time.Second}}
+	var cause membership.Cause
+	scenario.script = func(r *run) {
+		r.runAt(3*time.Second+time.Millisecond, func() { r.nodes[3].submitChange(r.buildRemoval(2)) })
+		r.runAt(9*time.Second, func() { cause = r.nodes[0].submitChange(r.buildRemoval(2)) })
+	}
+	result := runChecked(t, scenario)
+	requireFault(t, result, FaultPartition)
+	testutil.ExpectFailure(t, "a change that one validator has accepted and another has refused takes effect", func() error {
+		if cause != "" && result.Epoch != 0 {
+			return fmt.Errorf("the change was refused as %s, and has begun epoch %d", cause, result.Epoch)
+		}
+		return nil
+	})
 }
 
 func TestObserverWithASlowClockPassesAChangeOn(t *testing.T) {

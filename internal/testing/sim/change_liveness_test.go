@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
 
 // runWhenSigned calls action once the node has signed a unit of round or a later one.
@@ -111,5 +114,23 @@ func TestChangeAppliesAlthoughEachRoundTakesSeconds(t *testing.T) {
 			scenario.script = func(r *run) { r.runWhenSigned(1, 24, func() { r.submitAcceptedRemoval(t, 1) }) }
 			requireEpoch(t, runChecked(t, scenario), 1)
 		})
+	}
+}
+
+// The receiver has run throughout, so only the deadline shows that the message was delayed.
+func TestValidatorTakesAnObserversChangeOnlyUntilItsDeadline(t *testing.T) {
+	t.Parallel()
+	const arrivalTime = 8 * time.Second
+	for deadline, expectedEpoch := range map[time.Duration]chain.Epoch{arrivalTime - time.Second: 0, arrivalTime + time.Second: 1} {
+		scenario := newGovernedScenario(4)
+		observer := scenario.AddJoiner()
+		scenario.MinDuration = 12 * time.Second
+		scenario.script = func(r *run) {
+			r.runAt(arrivalTime, func() {
+				header := binary.BigEndian.AppendUint64([]byte{transport.KindEpochs + 3}, uint64(testkit.StartTime.Add(deadline)))
+				r.sendMessage(r.nodes[observer], r.nodes[3], r.buildRemoval(2).Append(header))
+			})
+		}
+		requireEpoch(t, runChecked(t, scenario), expectedEpoch)
 	}
 }
