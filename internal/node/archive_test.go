@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
@@ -75,5 +76,20 @@ func TestLogTruncatesLongValues(t *testing.T) {
 	newLogger(&output, config.Log{}).With("name", longText).Warn("failure", "error", errors.New(longText), "height", 7)
 	if text := output.String(); len(text) > 3*maxLogValueBytes || strings.Count(text, "(1048576 bytes)") != 2 || !strings.Contains(text, "height=7") {
 		t.Errorf("the line has %d bytes and ends with %q, expected two truncated values and the height", len(text), text[max(0, len(text)-100):])
+	}
+}
+
+func TestArchiveWithoutItsExpiryWindowIsNotReady(t *testing.T) {
+	blocks := blockstoretest.NewChain(t, 1, 5, 1)
+	archive := blockstoretest.Node{Chain: blocks, FS: memfs.New(1), Archive: true, ArchiveHeights: chain.HeightRange{First: 5}}
+	// Only a chain with seals has an expiry window.
+	blocks.Records[5].Commit.IsExtended, blocks.Records[5].Commit.SealEndTime = true, 1
+	testutil.RequireNoError(t, archive.Open())
+	testutil.RequireNoError(t, archive.Store.ContinueFrom(blocks.Records[4].Commit))
+	testutil.RequireNoError(t, archive.Store.Append(blocks.Records[5]))
+	response := httptest.NewRecorder()
+	(&node{store: archive.Store}).newHealthRoutes().ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/readyz/archive", nil))
+	if expected := "expiry window below height 5"; response.Code != http.StatusServiceUnavailable || !strings.Contains(response.Body.String(), expected) {
+		t.Errorf("the response has status %d with %q, expected 503 with %q", response.Code, response.Body, expected)
 	}
 }

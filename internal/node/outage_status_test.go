@@ -3,10 +3,16 @@ package node
 import (
 	"net/http"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/peer/mesh"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/storage/blockstore/blockstoretest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 	"github.com/bulrush-network/bulrush/proto/bulrush/v1/bulrushv1connect"
@@ -50,4 +56,17 @@ func TestOutageNamesNoStoppedValidatorAsActiveAndNoRunningOneAsMissing(t *testin
 	validators[0].waitForAbsences(t, []uint32{0}, []uint32{1})
 	observer.waitForAbsences(t, []uint32{0}, []uint32{1})
 	indirectObserver.waitForAbsences(t, nil, nil)
+}
+
+func TestObserverIgnoresDialErrorsFromBeforeItsLastFinalBlock(t *testing.T) {
+	t.Parallel()
+	network, lastFinalTime := blockstoretest.NewChain(t, 1, 1, 1).Network, time.Now()
+	observer := &node{events: eventLog{state: replica.StateCatchingUp, lastFinalTime: lastFinalTime}}
+	current := &snapshot{network: network, validators: make([]replica.ValidatorView, network.Validators.Len())}
+	for offset, expected := range map[time.Duration][]chain.ValidatorIndex{-time.Second: nil, time.Second: {0}} {
+		peers := []mesh.PeerStats{{IsValidator: true, DialError: syscall.ECONNREFUSED, DialFailedAt: lastFinalTime.Add(offset)}}
+		if missing := observer.computeReachability(current, peers).missing; !slices.Equal(missing, expected) {
+			t.Errorf("a dial error %s after the last final block gives the missing validators %v, expected %v", offset, missing, expected)
+		}
+	}
 }

@@ -61,7 +61,7 @@ func findAbsenceCause(view *replica.ValidatorView, isReachable bool) absenceCaus
 }
 
 // computeReachability counts, on a validator, those that respond and sign, itself included. An
-// observer connects to few validators, so it counts the signers of the latest certificate. Without a recent one, it can judge only those that it has dialed.
+// observer connects to few validators, so it counts the signers of the latest certificate. Without a recent one, it can judge only those that it has dialed since.
 func (n *node) computeReachability(current *snapshot, peers []mesh.PeerStats) (result reachability) {
 	views, validators := current.validators, current.network.Validators
 	isReachable, isUnknown := make([]bool, len(views)), make([]bool, len(views))
@@ -72,7 +72,7 @@ func (n *node) computeReachability(current *snapshot, peers []mesh.PeerStats) (r
 				isReachable[peer.ID] = peer.IsResponsive
 			}
 		}
-	} else if state, _, _ := n.events.getProgress(); state == replica.StateObserving {
+	} else if state, _, lastFinalTime := n.events.getProgress(); state == replica.StateObserving {
 		for index := range views {
 			isReachable[index] = views[index].IsActive
 		}
@@ -80,7 +80,7 @@ func (n *node) computeReachability(current *snapshot, peers []mesh.PeerStats) (r
 		isUnknown = slices.Repeat([]bool{true}, len(views))
 		for _, peer := range peers {
 			if peer.IsValidator {
-				isReachable[peer.ID], isUnknown[peer.ID] = peer.IsResponsive, !peer.IsConnected && peer.DialError == nil
+				isReachable[peer.ID], isUnknown[peer.ID] = peer.IsResponsive, !peer.IsConnected && !peer.DialFailedAt.After(lastFinalTime)
 			}
 		}
 	}

@@ -10,4 +10,4 @@
 
 **Not fixed.** The node does not rebuild the state by itself, since it would serve nothing while it executes the whole chain. The rebuild is tested only for an archive with every block.
 
-**Tests.** `TestArchiveOfARangeProvesEverySealOfItsRange`, `TestArchiveThatRestoredASnapshotIsReadyOnlyWithTheActivationState`, `TestArchiveWithADamagedActivationStateIsReadyOnlyAfterARepair`. The last two replace expected failures.
+**Tests.** `TestArchiveOfARangeProvesEverySealOfItsRange`, `TestArchiveWithoutItsExpiryWindowIsNotReady`, `TestArchiveThatRestoredASnapshotIsReadyOnlyWithTheActivationState`, `TestArchiveWithADamagedActivationStateIsReadyOnlyAfterARepair`. The last two replace expected failures.

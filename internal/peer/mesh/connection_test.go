@@ -157,6 +157,9 @@ func TestObserversShareBoundedSlots(t *testing.T) {
 	}
 	late := f.startMesh(f.buildObserverConfig())
 	testutil.WaitUntil(t, testTimeout, "the third observer is refused", func() bool { return errors.Is(findPeerStats(late, 0).DialError, refusalObserverLimit) })
+	if failedAt := findPeerStats(late, 0).DialFailedAt; !failedAt.IsZero() {
+		t.Errorf("DialFailedAt is %s, expected zero for a validator without a free slot", failedAt)
+	}
 	observers[0].Close()
 	testutil.WaitUntil(t, testTimeout, "the third observer gets the free slot", func() bool { return late.IsConnected(0) })
 }

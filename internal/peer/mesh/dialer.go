@@ -142,7 +142,11 @@ func (m *Mesh) finishDial(target *peer, err error) {
 	}
 	if err != nil && !errors.Is(err, errRedundant) {
 		target.dialError, target.isUnreachable = err, target.connection.Load() == nil || target.reachesOnlyStandby()
+		target.dialFailedAt = time.Now()
 		m.counters.failedDialCount.Add(1)
+	}
+	if err == nil || errors.Is(err, refusalRate) || errors.Is(err, refusalObserverLimit) {
+		target.dialFailedAt = time.Time{}
 	}
 	if errors.Is(err, refusalBlocked) {
 		target.refusedUntil = m.getTime() + m.timing.blockedBackoff

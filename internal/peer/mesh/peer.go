@@ -106,6 +106,8 @@ type peerState struct {
 
 	connectCount                             uint64
 	dialError, inboundError, disconnectError error
+	// dialFailedAt is PeerStats.DialFailedAt.
+	dialFailedAt time.Time
 }
 
 // newSlot returns a peer without a key. A standby's slot has the budget of a validator.

@@ -50,6 +50,8 @@ type PeerStats struct {
 	HasBlockedLocal bool
 	// DialError is the failure of the last dial, also while the peer is connected inbound.
 	DialError error
+	// DialFailedAt is the time of DialError. It is zero if the last dial has succeeded, or has found the peer running but busy.
+	DialFailedAt time.Time
 	// InboundError is the failure of the peer's last attempt to connect since it was last connected.
 	InboundError error
 	// DisconnectError is why the last connection ended.
@@ -102,7 +104,7 @@ func (m *Mesh) ListPeers() []PeerStats {
 			ID: source.id, Key: source.key, IsValidator: source.isValidator && !m.hasUpstreams(), IsUpstream: source.isValidator && m.hasUpstreams(),
 			Address:   source.address.HostPort,
 			IsBlocked: source.isBlocked, HasBlockedLocal: link == nil && !source.isBlocked && errors.Is(source.dialError, refusalBlocked),
-			DialError: source.dialError, InboundError: source.inboundError, DisconnectError: source.disconnectError,
+			DialError: source.dialError, DialFailedAt: source.dialFailedAt, InboundError: source.inboundError, DisconnectError: source.disconnectError,
 			SentBytes: source.sentBytes.Load(), ReceivedBytes: source.receivedBytes.Load(), ReceivedCount: source.receivedCount.Load(),
 			DroppedSendCount: source.droppedSendCount.Load(), ConnectCount: source.connectCount, PenaltyCount: source.penaltyCount,
 			BudgetUsage: source.budget.getUsage(), PausedTime: time.Duration(source.budget.pausedNanos.Load()),
