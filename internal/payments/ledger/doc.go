@@ -27,10 +27,11 @@
 //
 // # Flushes
 //
-// A flush starts at every snapshot height, and after 400,000 changed accounts, 1 million entries or 4,096 blocks. Each
-// later block releases an equal part of its work. It writes one delta per changed shard, which absorbs older ones
-// until the next is three times as large; deltas of a quarter of the shard become a new base. Each file varies these
-// limits at random, so nodes merge at different times.
+// A flush starts at every snapshot height, and after 400,000 changed accounts, 1 million entries, half as many in
+// 30 s or more, or 4,096 blocks. Each later block releases an equal part of its work.
+//
+// A flush writes one delta per changed shard, which absorbs older ones until the next is three times as large; deltas
+// of a quarter of the shard become a new base. Each file varies these limits at random, so nodes merge at different times.
 //
 // A snapshot's root enters the commits half an interval later. Its flush hashes only the changed leaves of a chunk
 // with few changes, at half a byte of memory per account. The first one after a start or a restore reads every changed

@@ -85,7 +85,7 @@ func (l *Ledger) applyResult(result *blockResult) {
 	l.tableLock.Lock()
 	defer l.tableLock.Unlock()
 	entryCount := len(result.outcomes)
-	parallel.RunTasks(entryCount, func() { l.table.replaySet.ApplyChange(&result.replay) }, func() { l.table.applyChanges(&result.changes, entryCount) })
+	parallel.RunTasks(entryCount, func() { l.table.replaySet.ApplyChange(&result.replay) }, func() { l.table.applyChanges(&result.changes, entryCount, result.commit.Time) })
 	l.table.height, l.table.recent = result.commit.Height, result.recent
 	if result.isLastOfEra {
 		l.table.checkpointAccountCount = l.table.accountCount

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
@@ -12,6 +13,9 @@ const (
 	addressSize = len(chain.PublicKey{})
 	// newAccountWeight is the memory of a new account's address and look-up entry, in overlay records.
 	newAccountWeight = 3
+	// An overlay whose blocks span overlayAge is full at half of limits.overlayEntries. That halves the replay of a start
+	// at rates that a shared core can carry, and adds no flush at higher ones.
+	overlayAge = 30 * time.Second
 )
 
 // overlay holds the changes of consecutive blocks. It is immutable once a flush
@@ -24,6 +28,8 @@ type overlay struct {
 	newIndexes    map[chain.PublicKey]AccountIndex
 
 	entryCount, blockCount int
+	// firstTime and lastTime are those of its first and last block.
+	firstTime, lastTime chain.Timestamp
 }
 
 func newOverlay(accountCount AccountIndex) *overlay {
@@ -33,7 +39,8 @@ func newOverlay(accountCount AccountIndex) *overlay {
 // getFillPercent returns how close the overlay is to the nearest of its limits.
 func (o *overlay) getFillPercent(limits *limits) int {
 	weight := o.records.count + newAccountWeight*len(o.newAddresses)
-	return max(100*weight/limits.overlayWeight, 100*o.entryCount/limits.overlayEntries, 100*o.blockCount/limits.overlayBlocks)
+	agePercent := min(100*2*o.entryCount/limits.overlayEntries, int(100*min(o.lastTime.Sub(o.firstTime), overlayAge)/overlayAge))
+	return max(100*weight/limits.overlayWeight, 100*o.entryCount/limits.overlayEntries, 100*o.blockCount/limits.overlayBlocks, agePercent)
 }
 
 // accountTable is the state after the block at height. The zero value is a closed table without accounts.
@@ -158,8 +165,11 @@ func (t *accountTable) readRecords(records []record, reads *recordReads) (err er
 }
 
 // applyChanges adds one block to the active overlay.
-func (t *accountTable) applyChanges(changes *changeSet, entryCount int) {
+func (t *accountTable) applyChanges(changes *changeSet, entryCount int, blockTime chain.Timestamp) {
 	active := t.getActiveOverlay()
+	if active.lastTime = blockTime; active.blockCount == 0 {
+		active.firstTime = blockTime
+	}
 	for _, address := range changes.newAddresses {
 		active.newAddresses = append(active.newAddresses, address)
 		active.newIndexes[address] = t.accountCount

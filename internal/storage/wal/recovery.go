@@ -198,6 +198,10 @@ func (s *logScanner) checkTail() error {
 			}
 		}
 		offset += int64(candidateCount)
+		// The next reads reuse these pages, which cost less than those that have long been free.
+		if evicter, isSupported := s.source.(storage.RangeEvicter); isSupported {
+			evicter.EvictRange(s.endOffset+pageSize, offset-s.endOffset)
+		}
 	}
 	return nil
 }
