@@ -22,6 +22,9 @@ so one run switched each variant every 3, 6 or 12 s. Rates are of the rounds wit
 The target interval is eight intervals of small blocks, from 450 to 750 ms, or three such intervals if that is more. The floor was 333 ms. Raising it was not measured alone: a fit of
 `burst-random-entry`, 49 ms plus 54 µs per transfer, predicts 5% more. A *load* is a median payload of 128 KiB, so nothing changes at 3,000 transfers a second.
 
+**Wrong guess.** The eight intervals were first those of the lower quartile. Intervals come from block times, and after an hour the testbed's clocks differed by 100 ms. The quartile then fell,
+blocks took 350 to 400 ms again, and two runs of `burst-wide` ordered about 13,000/s. They now use the median.
+
 **Competing proposals.** A broadcast of 1 to 2 MB took 200 to 750 ms, and the hedge came after about 650. The backup then got every entry again and broadcast a second full block.
 That split the confirmations and made the next round late too, for up to five rounds.
 

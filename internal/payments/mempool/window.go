@@ -24,10 +24,11 @@ const (
 	// doubles under a backlog (journal/decisions/saturated-rounds.md).
 	amortizingFactor      = 8
 	maxAmortizingInterval = 750 * time.Millisecond
-	// The rate is the median of rateSampleCount blocks, and the base interval the lower quartile of up to baseSampleCount.
+	// The rate is the median of rateSampleCount blocks, and the base interval that of up to baseSampleCount.
+	// The offsets between the clocks of the proposers would lower a quartile.
 	rateSampleCount = 5
 	baseSampleCount = 16
-	// minBaseSampleCount keeps one long interval from setting that quartile.
+	// minBaseSampleCount keeps one long interval from setting that median.
 	minBaseSampleCount = 4
 )
 
@@ -100,7 +101,7 @@ func (w *payloadWindow) recordBlock(payloadSize int, interval time.Duration) {
 	slices.Sort(rates[:])
 	slices.Sort(baseIntervals[:])
 	sampleCount := max(w.baseCount, minBaseSampleCount)
-	base := baseIntervals[baseSampleCount-sampleCount+sampleCount/4]
+	base := baseIntervals[baseSampleCount-sampleCount+sampleCount/2]
 	target := max(targetBlockInterval, baseIntervalFactor*base, min(amortizingFactor*base, maxAmortizingInterval))
 	w.timelyBytes = int(min(rates[rateSampleCount/2]*target.Seconds(), float64(w.maxBytes)))
 

@@ -126,3 +126,17 @@ func TestWindowOfADistantNetworkHasHeadroomSoonAfterTheStart(t *testing.T) {
 		t.Errorf("the window is %d bytes after 8 blocks of %d, expected at least 1.75 times that", size, payloadSize)
 	}
 }
+
+func TestClockOffsetsDoNotShortenTheBlocksOfSeveralSites(t *testing.T) {
+	const interval, largeSize = 110 * time.Millisecond, 400 << 10
+	window, offsets := newPayloadWindow(64<<20), []time.Duration{0, 80 * time.Millisecond, 0}
+	for height := range 2 * baseSampleCount {
+		window.recordBlock(1<<10, interval+offsets[(height+1)%len(offsets)]-offsets[height%len(offsets)])
+	}
+	for range 2 * rateSampleCount {
+		window.recordBlock(largeSize, maxAmortizingInterval)
+	}
+	if size := window.getSize(); size < largeSize*99/100 {
+		t.Errorf("the window is %d bytes after blocks of %d that each took %s, expected no less", size, largeSize, maxAmortizingInterval)
+	}
+}
