@@ -3,7 +3,7 @@ package storage
 import "sync/atomic"
 
 // minDirectBytes is the size from which the page cache costs a write more than a wait for the device does.
-const minDirectBytes = 64 << 10
+const minDirectBytes = 128 << 10
 
 var areDirectWritesEnabled atomic.Bool
 

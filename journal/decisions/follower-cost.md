@@ -3,7 +3,7 @@
 ## Problem
 
 In `burst-wide`, five validators with 8 million accounts each share one core and 4 GiB. The network ordered 15% less than with 1 million accounts, and the ledger, the stores and the log took 3.4 µs per transfer and validator.
-The aim was half. **On machines that had enough page cache the changes remove about 15%, and 25% in a local run. The larger gain is on those that had not.**
+The aim was half. **That was missed: on machines that had enough page cache the changes remove 10 to 15%, nearly all in the kernel. The larger gain is on those that had not.**
 
 Full-size figures are single runs of 300 validators on Zen 4 VMs, with `perf` on whole machines for 25 s of the burst. Their builds also differ in other changes, so only the named shares show these.
 
@@ -17,6 +17,7 @@ The accounts take 2,050 MB of a machine, and its cache had 2,450 to 2,580 MB, wh
 | written files are evicted; a Bloom filter of the index | 20 to 200; on another set, with a larger heap, 170 to 800 | 2%; 24% | The kernel evicted the accounts before any other file. |
 | huge pages count as used; evicted runs are read again at once | 320 to 1,400 | 14% | The state did not fit by a few percent, and each refill evicted another run. |
 | direct writes; stored runs; 80 MB less in the testbed's own process | 50 to 240 | 0.7% | Searches of the index for clients, and about 50 major faults a second. |
+| only missing pages are requested; a smaller heap meanwhile | 40 to 200 | 0.65% | The same. Few pages were missing, so this run hardly tested the change. In the 70 s after the burst a validator had 24 major faults a second. |
 
 **The refresh had never protected a huge page.** [It relied on](large-state.md#keeping-the-records-cached) `MADV_POPULATE_READ`, which marks a small page as used, but for a huge one only sets a bit that `MADV_RANDOM` tells the kernel to ignore.
 `/proc/kpageflags` showed 1 of 128 huge pages active after four passes, and all after two passes that read a byte of each. An evicted one returned in 512 reads of about 40 µs.
@@ -31,7 +32,7 @@ The filter takes 1 byte per account, and about 4% of absent addresses pass it. T
 
 A transfer writes about 360 bytes: its payload twice, an outcome, a seal, and the flushes. Allocating their pages took 3.5 µs each on the testbed, with or without eviction, and 0.3 µs on the development machine.
 
-On a shared core, writes of 64 KiB and more now use `O_DIRECT`, except for their first and last page. Relative to the time of the signatures, the log, the blocks, the records and their eviction fell from 0.167 to 0.092, in two runs on the same machines.
+On a shared core, writes of 128 KiB and more now use `O_DIRECT`, except for their first and last page. Relative to the time of the signatures, the log, the blocks, the records and their eviction fell from 0.167 to 0.092, in two runs on the same machines with a limit of 64 KiB. The higher limit, which has not run there, leaves the small rounds of the main job unchanged.
 The writer then waits for the device. Other validators use that time, but a core of its own would lose it, so such a node writes as before. Syncs are unchanged.
 
 Writing a payload once was not built. The log must hold it before a vote, and the block store only if it becomes final; a reference would tie the rotation of the log to pruning, for under 1% of a machine.
@@ -46,6 +47,8 @@ Writing a payload once was not built. The log must hold it before a vote, and th
 | The replay set loads 16 pages ahead of an insertion, estimates a page's index, and uses huge pages | `BenchmarkSteadyState`, two pairs: 0.34 and 0.31 to 0.26 and 0.25 µs per id at 22,000/s; with spread expiries, as in a backlog, 1.42 and 1.31 to 0.83 and 1.10 |
 | Evicting a flush's replay set and levels | Their writing fell from 5.4 to 2.0% of the benchmark. |
 | [Stored runs](../bugs/new-accounts-exceeded-the-memory-figure.md) | They cost 3% of the benchmark, and with the rest take its live heap from 90 to 35 MiB. |
+
+**All changes together took 2.17, 1.91 and 2.09 µs against 2.24, 1.99 and 2.18 before them,** in three pairs: only 4% less. The stored runs and the earlier end of a flush, which sends more reads to the files, trade most of the gain for memory and a shorter start.
 
 Five real validators on one core at about 13,000/s spent 19.1% of it on these parts before, and 14.4% after the first two rows and the filter, in one run each. The second run ordered 11% less, so that is 15 to 25%.
 
@@ -70,6 +73,6 @@ On the testbed a start after 20 s of a burst took 6.3 s in the median, with 1 mi
 
 ## What stands in the way
 
-In the last full run these parts took 18.7% of a machine at 13,000/s: execution 4.3, decoding 4.0, the state root 2.2, applying 1.9, flushes 1.3, and about 0.9 each for the outcome tree, its records, the log and the transfer index.
+In the fourth run of the first table these parts took 18.7% of a machine at 13,000/s: execution 4.3, decoding 4.0, the state root 2.2, applying 1.9, flushes 1.3, and about 0.9 each for the outcome tree, its records, the log and the transfer index.
 SHA-256 takes over 2 of those points, and the formats fix it. Most of the rest waits for memory: a transfer has about five random accesses at the prices above, and a block's entries exceed the second-level cache.
 With few validators, each one searches the index for many clients. That took 7% of a machine in `overload-recovery`, where the index does not fit beside the accounts.
