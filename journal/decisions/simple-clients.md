@@ -25,6 +25,22 @@ on machines that hold `burst` with a p99 of 1.3 s. All full-size figures are sin
 | Its build reuses the prepared ids and accounts. | 1.30 to 1.45 µs per transfer, now 0.80 to 0.90 | The same, with account hints, alternating |
 | A pool keeps its capacity while the pipeline is empty. | The three blocks after an era's end were 100, 73 and 0% full, and are now full. | `TestBlocksStayFullWhileThePipelineRefills` |
 | A validator that follows certified blocks relays each entry once. | 63 copies of 10 entries, now at most 15. Among 300 validators, only 3% of its batches had met a leader, by calculation. | `TestValidatorOutsideTheLiveRoundsSendsEachEntryOnce` |
+| A validator that [streams alone](../bugs/validator-streamed-alone.md) forwards to the leader. | Four such nodes had timed out 1% of all transfers. They are no longer among the worst thirteen. | The last two runs below |
+
+## Results
+
+These runs have the same machines, and also the other changes of their time, above all cheaper signatures and other rounds. So they show no change's own gain.
+The rate counts results inside the window, so about 14,300/s means that the network kept up. Each run recovered by itself.
+
+| build | blocks/s and p99 before the burst | final per second | p50 | p99 | resends |
+| --- | --- | ---: | ---: | ---: | ---: |
+| before | 18.7, 2.4 s | 11,050 | 5.2 s | 42 s | 8,400,000 |
+| the first redirect, shared messages, cheap refusals | 17.1, 0.9 s | 14,270 | 1.3 s | 4.0 s | 390,000 |
+| and the pool's capacity, and eight steps | 15.9, 0.9 s | 13,310 | 3.1 s | 12 s | 2,390,000 |
+| and the reuse in the build | 13.9, 1.3 s | 12,720 | 1.7 s | 13.5 s | 1,780,000 |
+| all, and full blocks of 450 ms | 14.6, 1.0 s | 14,310 | 1.4 s | 3.4 s | 270,000 |
+
+In the third run, a pause of 2 s left a backlog that blocks of 333 ms never drained. In the fourth, the rate fell to 9,300/s for 10 s, with up to 130,000 requests a second and 6 to 7% of them at validators that were catching up. We did not separate cause from effect there.
 
 ## The redirect
 
@@ -54,5 +70,9 @@ And about a tenth of the transfers at lagging nodes were accepted, probably beca
 
 ## What stands in the way
 
-Most of the API's remaining cost is per packet and wake-up, and the client decides on those. No function of a submission takes over a tenth of its 150 µs, except the signature check with 45%.
-Once blocks are full, an accepted transfer waits five to six rounds of 333 ms. Half of them then reach the client's timeout, and each needs a second request.
+The target, a p99 of 3 s, is missed by 0.4 s. The slowest fifth of the machines has under 3% of idle time, so a round takes 260 ms and a typical transfer 1.2 s.
+Then 2 to 4% of the transfers reach the client's timeout, and a quarter around an era change. A transfer that times out needs at least 2.25 s.
+
+Most of the API's remaining cost is per packet and wake-up, and the client decides on those. Of the 150 µs that a submission takes in its handler, 45% are the signature check, 20% the receipt of the message and 10% the accounts.
+
+The redirect's effect on clients that choose their nodes was not measured alone. By the timelines, validators redirect during 7% of the time in `burst`, and 11% in `burst-wide`.
