@@ -131,6 +131,12 @@ func (e *entrySelector) rankNodes(now time.Time, median time.Duration, senderCou
 			ranked = append(ranked, member)
 		}
 	}
+	// After an outage or a slow start of the network, nearly all nodes would be avoided for minutes.
+	if len(ranked) < min(len(e.nodes.nodes)/2, maxOverloadedPreferredCount) {
+		for _, member := range e.nodes.nodes {
+			member.shortenAvoidance()
+		}
+	}
 	slices.SortFunc(ranked, func(a, b *node) int { return cmp.Compare(a.score, b.score) })
 	if len(ranked) > 0 {
 		last := min(senderCount/routesPerNode, max(1, len(e.nodes.nodes)/preferredDivisor), maxPreferredCount-1,

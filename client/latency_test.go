@@ -44,6 +44,9 @@ type latencyScenario struct {
 	// lifetime is the time until a transfer expires and is signed again. 0 selects an hour.
 	lifetime       time.Duration
 	configureModel func(*networkModel)
+	// From the index firstUnreachable on, if it is set, the nodes were unreachable for a minute before the load.
+	// The load then also waits for capacity, as a wallet does.
+	firstUnreachable int
 	// configureNode is called for each node at the start, and injectFault at modelFaultTime.
 	configureNode, injectFault func(index int, node *modelNode)
 	// stallTime stops the rounds at modelFaultTime. After faultDuration, if it is set, every node is honest again.
@@ -131,6 +134,10 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 		service := bulrushv1connect.NewBulrushServiceClient(model, member.url,
 			connect.WithAcceptCompression("gzip", nil, nil))
 		member.getService = func() bulrushv1connect.BulrushServiceClient { return service }
+		if s.firstUnreachable > 0 && member.index >= s.firstUnreachable {
+			member.faultCount, member.faultedUntil = 3, time.Now()
+			member.recordFault(unreachableAvoidance)
+		}
 	}
 	var mutex sync.Mutex
 	var open sync.WaitGroup
@@ -146,6 +153,9 @@ func (s *latencyScenario) runLoad(t *testing.T) (report latencyReport) {
 		time.Sleep(time.Until(start.Add(offset)))
 		sender := int(math.Pow(float64(1+cmp.Or(s.senderCount, 1_000_000)), random.Float64()))
 		signed := Transfer{Sender: Address{byte(sender), byte(sender >> 8), byte(sender >> 16)}, Amount: 1, PaymentID: uint64(index)}
+		if s.firstUnreachable > 0 && index%64 == 0 {
+			expectNoError(t, client.WaitForCapacity(ctx, 64))
+		}
 		open.Add(1)
 		var handleResult func(Result)
 		submitTransfer := func() {
@@ -240,6 +250,16 @@ func listLatencyScenarios() []latencyScenario {
 			maxP99: 1200 * millisecond, runCount: 4},
 		{name: "one sender loses its nodes", rate: 500, senderCount: 1, injectFault: silenceUsedNodes},
 		{name: "one sender on 8 sites", rate: 500, senderCount: 1, configureNode: configureSites, minUsedNodeCount: 2},
+		// The few nodes that responded during the start of the network become slow.
+		{name: "most nodes start late", firstUnreachable: 3, maxP90: 250 * millisecond, injectFault: func(index int, node *modelNode) {
+			if index < 3 {
+				node.delay = 400 * millisecond
+			}
+		}},
+		{name: "only silent nodes start early", firstUnreachable: 5, rate: 1000, loadDuration: 15 * time.Second, configureNode: configureHostileMix,
+			maxP99: 1500 * millisecond, configureModel: func(model *networkModel) {
+				model.roundTime, model.blockCapacity, model.followsShares = 120*millisecond, 1800, true
+			}},
 		{name: "stall of 1 s", stallTime: time.Second, maxP99: 1250 * millisecond, maxCopiesPerTransfer: 1.05},
 		{name: "no quorum for 3 s", injectFault: setBehavior(300, behaviorNoQuorum), faultDuration: 3 * time.Second,
 			maxP99: 6 * time.Second},

@@ -26,6 +26,8 @@ const (
 	lateAvoidance        = 8 * time.Second
 	maxAvoidance         = 5 * time.Minute
 	maxFaultCount        = 5
+	// A client that lacks nodes tries an unreachable one again after minUnreachableAvoidance, whatever its earlier faults.
+	minUnreachableAvoidance = 2 * unreachableAvoidance
 	// faultDecayInterval is the time in use without a fault that cancels one fault.
 	faultDecayInterval = 10 * time.Second
 	// candidateCount limits the search for a usable node, so that the few nodes
@@ -56,6 +58,8 @@ type node struct {
 	faultCount int
 	// The node is avoided until faultedUntil, from which faultCount decays, and until pausedUntil.
 	faultedUntil, pausedUntil time.Time
+	// unreachableAt is the time of the last fault if that was a failed connection, or else zero.
+	unreachableAt time.Time
 	// isOnlyLate is set if the last cause was a late result, which a stall of the network also has.
 	isOnlyLate atomic.Bool
 }
@@ -77,12 +81,24 @@ func (n *node) recordFault(basePeriod time.Duration) {
 	defer n.mutex.Unlock()
 	n.isOnlyLate.Store(basePeriod == lateAvoidance)
 	now := time.Now()
+	if n.unreachableAt = now; basePeriod != unreachableAvoidance {
+		n.unreachableAt = time.Time{}
+	}
 	if !n.faultedUntil.After(now) {
 		decayedCount := int(min(now.Sub(n.faultedUntil)/faultDecayInterval, maxFaultCount))
 		n.faultCount = min(max(n.faultCount-decayedCount, 0)+1, maxFaultCount)
 	}
 	if n.faultedUntil.Sub(now) <= basePeriod/2 {
 		n.faultedUntil = now.Add(min(basePeriod<<(2*(n.faultCount-1)), maxAvoidance))
+	}
+}
+
+// shortenAvoidance limits the avoidance that a failed connection has caused.
+func (n *node) shortenAvoidance() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if end := n.unreachableAt.Add(minUnreachableAvoidance); !n.unreachableAt.IsZero() && end.Before(n.faultedUntil) {
+		n.faultedUntil = end
 	}
 }
 
