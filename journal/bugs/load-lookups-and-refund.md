@@ -12,3 +12,8 @@ Such a transfer can still execute and invalidate a refund, so the refund reads a
 **Cost.** After an overload, at least two more reads per uncertain account. A run without failures reads nothing more.
 
 **Tests.** `TestTimeoutAppliesToEachAccountLookup`, `TestRefundIncludesTheFundsOfRefusedTransfers`.
+
+## After a fee change
+
+An independent test of that fix raised the fee during a run. All 8 passes ended as `insufficient_funds`, and the accounts kept 226,000 of 240,000 units: the refund subtracted the fee of the start from an exact balance.
+Each pass now fetches the fee, and an applied transfer is charged its proved fee instead of its `MaxFee`. Test: `TestRefundFollowsAFeeChange`.

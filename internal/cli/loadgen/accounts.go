@@ -110,12 +110,15 @@ func hasUncertainEffect(result *client.Result) bool {
 // execute, and so invalidate a refund or follow it. The passes therefore repeat until no uncertain account can pay a fee.
 func (g *Generator) RefundKey(ctx context.Context) error {
 	var refundErr error
+	fee := g.Network.Parameters.TransferFee
 	for passCount := 0; ; passCount++ {
 		// After a failed read, the lower bounds are still refunded.
 		readErr := g.readUncertainBalances(ctx)
+		fee = g.fetchFee(ctx, fee)
 		var sources []*account
 		for index := range g.accounts {
-			if source := &g.accounts[index]; source.balance > g.Network.Parameters.TransferFee {
+			// A lower bound has wrapped around if a raised fee has exceeded the account's budget.
+			if source := &g.accounts[index]; source.balance > fee && source.balance <= client.MaxAmount {
 				sources = append(sources, source)
 			}
 		}
@@ -123,12 +126,23 @@ func (g *Generator) RefundKey(ctx context.Context) error {
 			return nil
 		}
 		if passCount < maxRefundPassCount {
-			refundErr = g.submitRefunds(ctx, sources)
+			refundErr = g.submitRefunds(ctx, sources, fee)
 		}
 		if readErr != nil || passCount == maxRefundPassCount {
 			return errors.Join(refundErr, readErr, errors.New("the accounts may keep funds, which the next run with this --key and --accounts refunds"))
 		}
 	}
+}
+
+// fetchFee returns the current fee, with which the wallets then sign, or lastFee if the query fails.
+func (g *Generator) fetchFee(ctx context.Context, lastFee uint64) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, g.Options.Timeout)
+	defer cancel()
+	latest, err := g.Client.FetchLatestEpoch(ctx)
+	if err != nil {
+		return lastFee
+	}
+	return latest.Parameters.TransferFee
 }
 
 // readUncertainBalances replaces the balance of each uncertain account by a proved one.
@@ -152,17 +166,17 @@ func (g *Generator) readUncertainBalances(ctx context.Context) error {
 	return group.Wait()
 }
 
-// submitRefunds sends the balance of each of sources to the key. A source becomes uncertain unless its refund is applied.
-func (g *Generator) submitRefunds(ctx context.Context, sources []*account) (err error) {
+// submitRefunds sends the balance of each of sources to the key. A source becomes uncertain unless its refund is applied at fee.
+func (g *Generator) submitRefunds(ctx context.Context, sources []*account, fee uint64) (err error) {
 	transfers := make([]client.Transfer, len(sources))
 	for index, source := range sources {
-		if transfers[index], err = source.wallet.Sign(ctx, g.Key.GetPublicKey(), source.balance-g.Network.Parameters.TransferFee); err != nil {
+		if transfers[index], err = source.wallet.Sign(ctx, g.Key.GetPublicKey(), source.balance-fee); err != nil {
 			return fmt.Errorf("refund the key: %w", err)
 		}
 	}
 	results := g.Client.SubmitMany(ctx, transfers, g.Options)
 	for index, source := range sources {
-		source.balance, source.isUncertain = 0, source.isUncertain || results[index].Outcome != client.Applied
+		source.balance, source.isUncertain = 0, source.isUncertain || results[index].Outcome != client.Applied || results[index].Fee != fee
 	}
 	return checkApplied("refund the key", results)
 }

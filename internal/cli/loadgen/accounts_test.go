@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/client"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/rpc"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -95,6 +96,36 @@ func TestRefundIncludesTheFundsOfRefusedTransfers(t *testing.T) {
 				if account, _ := ledger.GetAccount(t.Context(), source.address); account.Balance != network.Parameters.MinimumBalance {
 					t.Errorf("an account keeps %d, expected %d", account.Balance, network.Parameters.MinimumBalance)
 				}
+			}
+		})
+	}
+}
+
+func TestRefundFollowsAFeeChange(t *testing.T) {
+	for _, fee := range []uint64{0, 3} {
+		t.Run(fmt.Sprint("fee=", fee), func(t *testing.T) {
+			ledger := rpctest.NewChain(t, "test")
+			ledger.AdvanceTime(0)
+			verifying, network := startClient(t, ledger, ledger, false)
+			trusting, _ := startClient(t, ledger, ledger, true)
+			generator := New(Config{
+				Client: verifying, Network: network, Key: client.DeriveKey([32]byte(rpctest.DeriveKey("account", 0).ToEd25519().Seed())), Rate: 100, Duration: time.Second,
+				AccountCount: 2, Options: client.SubmitOptions{Timeout: time.Minute},
+			}, rand.New(rand.NewPCG(1, 2)))
+			testutil.RequireNoError(t, generator.FundAccounts(t.Context(), trusting))
+			ledger.ApplyActions(t, membership.Action{Kind: membership.SetParameter, Name: "transfer_fee", Value: fee})
+			testutil.RequireNoError(t, generator.RefundKey(t.Context()))
+			var expectedTotal uint64
+			for _, source := range generator.accounts {
+				expectedTotal += network.Parameters.MinimumBalance + fee + network.Parameters.TransferFee // The last term is the fee of its funding.
+				// The test chain adds InitialBalance to each new account.
+				expected := rpctest.InitialBalance + network.Parameters.MinimumBalance
+				if account, _ := ledger.GetAccount(t.Context(), source.address); account.Balance != expected {
+					t.Errorf("an account keeps %d, expected %d", account.Balance, expected)
+				}
+			}
+			if funder, _ := ledger.GetAccount(t.Context(), generator.Key.GetPublicKey()); rpctest.InitialBalance-funder.Balance != expectedTotal {
+				t.Errorf("the run has cost %d, expected %d", rpctest.InitialBalance-funder.Balance, expectedTotal)
 			}
 		})
 	}

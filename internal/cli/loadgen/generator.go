@@ -151,10 +151,8 @@ func (g *Generator) sendPayment(ctx context.Context, index int, start time.Time,
 		defer g.mutex.Unlock()
 		g.sendLags = append(g.sendLags, sendLag)
 		isUncertain := hasUncertainEffect(&result)
-		if isUncertain || result.Outcome == client.Applied {
-			sender.balance -= transferAmount + signed.MaxFee
-		}
 		if isUncertain {
+			sender.balance -= transferAmount + signed.MaxFee
 			sender.isUncertain, recipient.isUncertain = true, true
 		}
 		if result.Status == client.StatusFinal {
@@ -165,6 +163,7 @@ func (g *Generator) sendPayment(ctx context.Context, index int, start time.Time,
 		}
 		if result.Outcome == client.Applied {
 			g.report.Applied++
+			sender.balance -= transferAmount + result.Fee
 			recipient.balance += transferAmount
 		} else {
 			g.report.Failures[describeFailure(&result)]++
