@@ -15,3 +15,16 @@ If the seal lacks an outcome, the journal is unchanged, and a run at the old arc
 **Cost.** Earlier releases refuse a journal that has moved. An export with `--accept-risk` has no seal, so its journals cannot move.
 
 **Tests.** `TestJournalMovesToTheSuccessorAndPaysEachRowOnce`, `TestPayContinuesItsJournalWithTheSealOfAnExport`.
+
+## Bugs in that fix
+
+An independent test of the fix found these.
+
+**A finished payroll was paid again at the successor**, with `--seal` and another `--out`. The record in `--state-dir` counted a finished journal only on its own chain, and `--seal` accepted an empty journal.
+Now a finished journal counts on every chain, because a genesis does not name its earlier ancestors, and `--seal` refuses an empty journal. The cost: a file that was rehearsed on another network, with the same key and path, needs `--repeat`.
+Tests: `TestFinishedPayrollNeedsRepeatOnEveryChain`, `TestSealRefusesAnEmptyJournal`.
+
+**A run with a genesis that never started left 21,451 of 30,000 rows unpayable.** The journal had moved to that chain, and nothing moved it back.
+Now a move is reverted as long as it is the journal's last record, that is, until a transfer is signed for the successor. Changing only the chain id would be unsafe: the second genesis can come from an export at another height, which has a transfer that the first seal reported as never executed.
+The move therefore stores copies of the pending records, and the revert restores them for the new seal. Committing the move only with the first new transfer would leave no way across two exports.
+Test: `TestJournalLeavesASuccessorWithoutItsTransfers`.

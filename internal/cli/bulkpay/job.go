@@ -33,7 +33,7 @@ type Config struct {
 	Key            *client.Key
 	Rows           []Row
 	JournalPath    string
-	// Predecessor allows a journal of that chain, which then moves to Network.
+	// Predecessor allows a journal of that chain, which then moves to Network. It excludes an empty journal.
 	Predecessor *Predecessor
 	// CSVPath is the file of Rows, and StateDirectory holds the records of all payrolls of this user.
 	CSVPath, StateDirectory string
@@ -90,6 +90,9 @@ func OpenJob(config Config) (*Job, error) {
 	isOfPredecessor := opened.header.Identity.ChainID != config.Network.ChainID
 	if isOfPredecessor || len(job.selectRows(hasNoResult)) != 0 {
 		err = job.registry.admitJournal(config.IsRepeated)
+	}
+	if config.Predecessor != nil && opened.isEmpty() && err == nil {
+		err = fmt.Errorf("--seal continues a journal, but %s has no transfers; pass the --out of the interrupted run, or omit --seal if no run has sent these rows", config.JournalPath)
 	}
 	if isOfPredecessor && err == nil {
 		err = job.moveToSuccessor()

@@ -82,7 +82,7 @@ type journal struct {
 }
 
 // openJournal locks the journal at path, which it creates if necessary, and returns the last record of each row.
-// The journal can also be of one of predecessorIDs.
+// The journal can also be of one of predecessorIDs. If it has moved from an accepted chain to another that has none of its transfers, that move is reverted.
 func openJournal(path string, identity journalIdentity, predecessorIDs ...client.Hash) (*journal, []record, error) {
 	lock := flock.New(path)
 	if isLocked, err := lock.TryLock(); err != nil {
@@ -124,6 +124,10 @@ func (j *journal) readRecords(identity journalIdentity, predecessorIDs ...client
 		j.header = journalHeader{Magic: journalMagic, Identity: identity}
 		return records, nil
 	}
+	revertedEnd := j.findRevertibleEnd(append([]client.Hash{identity.ChainID}, predecessorIDs...))
+	if revertedEnd != nil {
+		j.header.Identity.ChainID = revertedEnd.ChainID
+	}
 	if slices.Contains(predecessorIDs, j.header.Identity.ChainID) {
 		identity.ChainID = j.header.Identity.ChainID
 	}
@@ -145,12 +149,26 @@ func (j *journal) readRecords(identity journalIdentity, predecessorIDs ...client
 		if decoded.RowIndex >= identity.RowCount {
 			return nil, errors.New("a record is damaged; " + damageAdvice)
 		}
-		records[decoded.RowIndex] = decoded
+		j.replaceRecord(records, &decoded)
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || (err == nil && checksum.Sum32() != j.header.RecordsChecksum) {
 		return nil, errors.New("it is truncated or damaged; " + damageAdvice)
 	}
+	if err == nil && revertedEnd != nil {
+		err = j.restorePendingRecords(revertedEnd, records)
+	}
 	return records, err
+}
+
+// replaceRecord makes latest the state of its row, which is then on no ended chain.
+func (j *journal) replaceRecord(records []record, latest *record) {
+	records[latest.RowIndex] = *latest
+	delete(j.endedChainIDs, latest.RowIndex)
+}
+
+// readRecordsAt decodes committed records into destination, starting at firstIndex.
+func (j *journal) readRecordsAt(firstIndex uint64, destination any) error {
+	return binary.Read(io.NewSectionReader(j.file, int64(headerSize)+int64(firstIndex)*int64(recordSize), int64(binary.Size(destination))), binary.BigEndian, destination)
 }
 
 func (i journalIdentity) checkRerun(rerun journalIdentity) error {
@@ -180,7 +198,7 @@ func (j *journal) readID() (uint64, error) {
 	if j.isEmpty() {
 		return 0, nil
 	}
-	err := binary.Read(io.NewSectionReader(j.file, int64(headerSize), int64(recordSize)), binary.BigEndian, &first)
+	err := j.readRecordsAt(0, &first)
 	return first.PaymentID, err
 }
 

@@ -172,8 +172,10 @@ func (r *registry) checkOtherJournals(isRepeated bool) error {
 			return fmt.Errorf("the journal %s has begun to pay the same rows on chain %s; repeat the command with its --out to finish them. %s",
 				entry.JournalPath, entry.ChainID, r.describeLossAdvice())
 		}
-		if !isRepeated && entry.CSVPath == r.current.CSVPath && entry.ChainID == r.current.ChainID {
-			return fmt.Errorf("the journal %s has already paid the same rows of %s; pass --repeat to pay them again", entry.JournalPath, cmp.Or(entry.CSVPath, "a pipe"))
+		// Any other chain can be an ancestor of this one, since a genesis names only its direct predecessor.
+		if !isRepeated && entry.CSVPath == r.current.CSVPath {
+			return fmt.Errorf("the journal %s has already paid the same rows of %s on chain %s; pass --repeat to pay them again",
+				entry.JournalPath, cmp.Or(entry.CSVPath, "a pipe"), entry.ChainID)
 		}
 	}
 	return r.checkEarlierContent()
