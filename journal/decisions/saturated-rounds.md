@@ -24,6 +24,7 @@ The target interval is eight intervals of small blocks, from 450 to 750 ms, or t
 
 **Wrong guess.** The eight intervals were first those of the lower quartile. Intervals come from block times, and after an hour the testbed's clocks differed by 100 ms. The quartile then fell,
 blocks took 350 to 400 ms again, and two runs of `burst-wide` ordered about 13,000/s. They now use the median.
+That restored rounds of about 500 ms, but the one run with it, at 8 million accounts, ordered 13,500/s, and the run before it on those machines 14,400. So the longer blocks have shown a gain only with 1 million accounts.
 
 **Competing proposals.** A broadcast of 1 to 2 MB took 200 to 750 ms, and the hedge came after about 650. The backup then got every entry again and broadcast a second full block.
 That split the confirmations and made the next round late too, for up to five rounds.
@@ -52,7 +53,8 @@ With these and other changes, three shortened runs of `burst-failure` had a p99 
 
 ## What stands in the way
 
-- **Era changes** take about 8% of a saturated network's time, at 1.1 s each, and witness steps about 2% more. In `fork-bomb` the first block of an era has a median latency of 220 to 270 ms against 150.
+- **Era changes** take 8 to 15% of a saturated network's time, at about 1.1 s each, and witness steps about 2% more. In `fork-bomb` the first block of an era has a median latency of 220 to 270 ms against 150.
   Only [overlapping eras](era-handover.md#not-built) would remove that.
 - **The machines that set the pace are busy.** The slowest fifth has under 7% of idle time, and two to four machines fall behind by seconds.
 - **A failed turn** adds about 80 ms in `fork-bomb`, and hostile leaders fail again when their suspensions end, after about 100 s.
+- **`fork-bomb` is no faster.** One valid pair on the same machines had a p99 of 450 ms, against 430 for ec101492.
