@@ -66,6 +66,6 @@ The 66 to 124 ms from a proof to its result came from runs whose clocks were not
 ## What stands in the way
 
 - After a partition of 35 s, the small network's first 10 s reached 70 and 79% of the capacity, which fails the checker. About 1.5 s passed until clients had a recent block time, and 2 s until blocks were full.
-  A wait for the time now ends at the first recent proof, which we have not measured in that run.
+  A wait for the time now ends at the first recent proof. One further run then had 96% in that period, but 76 and 79% in two later ones, while other jobs overloaded the machine.
 - Several runs of `burst-wide` with 8 million accounts had one or two periods of 10 s at 66 to 78%. We did not trace those.
 - Clients share the capacity by their nodes' shares, not by the age of their backlogs.
