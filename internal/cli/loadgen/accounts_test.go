@@ -92,6 +92,11 @@ func TestRefundIncludesTheFundsOfRefusedTransfers(t *testing.T) {
 			if backend.refusedRefundCount.Load() >= 0 {
 				t.Error("no refund followed the refused ones")
 			}
+			// Each account costs its minimum balance, and the fees of its funding and its refund. The test chain adds InitialBalance to it.
+			expected := (1+accountCount)*rpctest.InitialBalance - accountCount*(network.Parameters.MinimumBalance+2*network.Parameters.TransferFee)
+			if account, _ := ledger.GetAccount(t.Context(), key.GetPublicKey()); account.Balance != expected {
+				t.Errorf("the key's balance is %d, expected %d", account.Balance, expected)
+			}
 			for _, source := range generator.accounts {
 				if account, _ := ledger.GetAccount(t.Context(), source.address); account.Balance != network.Parameters.MinimumBalance {
 					t.Errorf("an account keeps %d, expected %d", account.Balance, network.Parameters.MinimumBalance)
