@@ -98,7 +98,8 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 	}
 	defer file.Close()
 	rows, rowsErr := bulkpay.ReadRows(file, network)
-	if rowsErr != nil && !errors.Is(rowsErr, bulkpay.ErrAmbiguousRows) {
+	hasForeignRows := errors.Is(rowsErr, bulkpay.ErrForeignRows)
+	if rowsErr != nil && !hasForeignRows && !errors.Is(rowsErr, bulkpay.ErrAmbiguousRows) {
 		return rowsErr
 	}
 	if err := p.resolveResultsPath(); err != nil {
@@ -127,7 +128,10 @@ func (p *bulkPayment) payFile(connected *client.Client, network *client.Network,
 		return fmt.Errorf("--out: %s exists, but %s has no transfers; if it holds the results of these payments, restore that journal, and otherwise use a new path",
 			p.resultsPath, job.JournalPath)
 	}
-	// Payments that have begun must end with the same rows.
+	// Payments that have begun must end with the same rows, whose prefix can be that of any ancestor of this chain.
+	if hasForeignRows && !job.HasStarted() {
+		return rowsErr
+	}
 	if rowsErr != nil && !p.isAsWritten && !job.HasStarted() {
 		return fmt.Errorf("%w\nnothing was sent; correct the file, or pass --as-written if it is right", rowsErr)
 	}

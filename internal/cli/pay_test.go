@@ -236,3 +236,20 @@ func TestPayFinishesAtALowerThresholdOnlyOnRequest(t *testing.T) {
 	f.expectJSON(true, formatLine(`{"applied":1}`), f.buildArguments(f.url, "--threshold", "33")...)
 	f.expectPaidTotal(10)
 }
+
+func TestPayAcceptsAnotherPrefixOnlyForRowsThatHaveBegun(t *testing.T) {
+	f := newPayFixture(t, "")
+	recipient, _, err := types.ParseAddressOrHex(types.Hash{}, f.payee)
+	testutil.RequireNoError(t, err)
+	foreignRows := strings.Repeat(types.FormatAddress(types.Hash{2}, recipient)+",10,\n", 3)
+	f.writeRows(foreignRows)
+	f.expectError("addresses of another network", f.buildArguments(f.url, "--as-written")...)
+	f.expectPaidTotal(0)
+	f.writeRows(strings.Repeat("PAYEE,10,\n", 3))
+	f.interruptRun(true)
+	f.writeRows(foreignRows + "PAYEE,10,\n")
+	f.expectError("the CSV file has changed", f.buildArguments(f.url)...)
+	f.writeRows(foreignRows)
+	f.expectJSON(true, formatLine(`{"applied":3}`), f.buildArguments(f.url)...)
+	f.expectPaidTotal(30)
+}

@@ -28,3 +28,8 @@ Tests: `TestFinishedPayrollNeedsRepeatOnEveryChain`, `TestSealRefusesAnEmptyJour
 Now a move is reverted as long as it is the journal's last record, that is, until a transfer is signed for the successor. Changing only the chain id would be unsafe: the second genesis can come from an export at another height, which has a transfer that the first seal reported as never executed.
 The move therefore stores copies of the pending records, and the revert restores them for the new seal. Committing the move only with the first new transfer would leave no way across two exports.
 Test: `TestJournalLeavesASuccessorWithoutItsTransfers`.
+
+**After two exports, the CSV file was refused** if its addresses had the first chain's prefix. Any prefix is now accepted for a journal that has begun, whose hash of the rows fixes the recipients.
+Test: `TestPayAcceptsAnotherPrefixOnlyForRowsThatHaveBegun`.
+
+The test with real processes had no pending row, so it passed with a seal that reported every transfer as expired. It now has one.

@@ -22,6 +22,9 @@ const (
 	maxErrorCount = 50
 )
 
+// ErrForeignRows reports rows that are valid, except that their addresses have the prefix of another network.
+var ErrForeignRows = errors.New("the CSV file has addresses of another network")
+
 // Row is one payment.
 type Row struct {
 	// Line is the row's line in the CSV file.
@@ -53,7 +56,7 @@ func (e rowErrors) joinErrors() error {
 }
 
 // ReadRows reads a table with the columns address, amount and reference, and makes every check that needs no node.
-// If the error wraps ErrAmbiguousRows, the result has every row as it is written.
+// If the error wraps ErrAmbiguousRows or ErrForeignRows, the result has every row as it is written.
 func ReadRows(source io.Reader, network *client.Network) ([]Row, error) {
 	table, err := fileio.OpenTable(source, fileio.TableFormat{NumberColumn: "amount", MaxNumber: client.MaxAmount, TextColumn: "reference"})
 	if err != nil {
@@ -65,12 +68,19 @@ func ReadRows(source io.Reader, network *client.Network) ([]Row, error) {
 	}
 	var rows []Row
 	var problems rowErrors
+	var foreignErrs []error
 	var totalAmount uint64
 	var ambiguities ambiguityChecker
 	for cells, err := range tableRows {
 		var row Row
 		if err == nil {
-			row, err = parseRow(cells, network)
+			row, err = parseRow(cells, network.ParseAddress)
+		}
+		if errors.Is(err, types.ErrOtherNetwork) {
+			if len(foreignErrs) < maxErrorCount {
+				foreignErrs = append(foreignErrs, err)
+			}
+			row, err = parseRow(cells, types.ParseAddressOfAnyNetwork)
 		}
 		if err == nil {
 			ambiguities.checkRow(&cells)
@@ -89,12 +99,16 @@ func ReadRows(source io.Reader, network *client.Network) ([]Row, error) {
 	if len(rows)+len(problems) == 0 {
 		return nil, errors.New("the CSV file has no row below its header")
 	}
+	if len(problems) == 0 && len(foreignErrs) > 0 {
+		return rows, fmt.Errorf("%w:\n%w", ErrForeignRows, errors.Join(foreignErrs...))
+	}
+	problems = append(foreignErrs[:min(len(foreignErrs), max(0, maxErrorCount-len(problems)))], problems...)
 	return rows, cmp.Or(problems.joinErrors(), ambiguities.joinErrors())
 }
 
-func parseRow(cells fileio.TableRow, network *client.Network) (row Row, err error) {
+func parseRow(cells fileio.TableRow, parseAddress func(string) (client.Address, error)) (row Row, err error) {
 	row = Row{Line: cells.Line, Amount: cells.Number, isHex: len(cells.Address) == 2*len(row.Recipient)}
-	if row.Recipient, err = network.ParseAddress(cells.Address); err != nil {
+	if row.Recipient, err = parseAddress(cells.Address); err != nil {
 		return Row{}, fmt.Errorf("line %d: address %.80q: %w", cells.Line, cells.Address, err)
 	}
 	if err := client.ValidateAddress(row.Recipient); err != nil {
