@@ -21,21 +21,34 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// gatedFS blocks Open while its gate is closed.
+// gatedFS blocks the reads of its opened files while its gate is closed. Open must not block, since the store holds its lock then.
 type gatedFS struct {
 	*memfs.CountingFS
 	mutex sync.Mutex
 	gate  chan struct{}
 }
 
+type gatedFile struct {
+	storage.File
+	fileSystem *gatedFS
+}
+
 func (g *gatedFS) Open(path string) (storage.File, error) {
-	g.mutex.Lock()
-	gate := g.gate
-	g.mutex.Unlock()
+	file, err := g.CountingFS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return gatedFile{file, g}, nil
+}
+
+func (f gatedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fileSystem.mutex.Lock()
+	gate := f.fileSystem.gate
+	f.fileSystem.mutex.Unlock()
 	if gate != nil {
 		<-gate
 	}
-	return g.CountingFS.Open(path)
+	return f.File.ReadAt(buffer, offset)
 }
 
 // closeGate returns the function that opens it.
@@ -115,6 +128,7 @@ func TestRebuildOfASealDelaysNoOtherTransfer(t *testing.T) {
 
 		// All use one connection. A sender without an account needs no seal.
 		pendingLate := node.submitTransfers(33, late)
+		synctest.Wait()
 		node.submitTransfers(33, pooltest.NewTransfer(testAccounts+1, 3, 5, 1)).expectResult(api.StatusExpired, "")
 		pendingPayment := node.submitTransfers(33, payment)
 		node.appendOwnBlock()
@@ -148,8 +162,11 @@ func TestSealsCountTowardTheDiskCapAndArePrunedWithTheirBlocks(t *testing.T) {
 		if _, err := node.store.ReadRecord(1); err == nil {
 			t.Fatal("the deleted block is readable")
 		}
-		if node.notifyIndexes(); measureFiles() != 0 || node.GetDiskUsage() != 0 {
-			t.Errorf("%d bytes of files and %d of usage remain without their blocks", measureFiles(), node.GetDiskUsage())
+		node.notifyIndexes()
+		// The transfer index may have written a segment, which stays until a later block is stored.
+		synctest.Wait()
+		if usage := node.GetDiskUsage() - node.transferIndex.GetStats().DiskBytes; measureFiles() != 0 || usage != 0 {
+			t.Errorf("%d bytes of files and %d of usage remain without their blocks", measureFiles(), usage)
 		}
 	})
 }
