@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,7 +27,8 @@ const (
 )
 
 // redirector makes a lagging validator refuse new transfers, which are final sooner through another node, and which
-// would add to its lag. A client that resends a refused one here has no other node, and is served
+// would add to its lag. It refuses no transfer twice, because a client that resends one here may have no other node.
+// It also samples one refused transfer per address, and exempts the address if that one returns
 // (journal/decisions/simple-clients.md). It is safe for concurrent use.
 type redirector struct {
 	// startTime is the origin of all times. redirectUntil holds a time.Duration.
@@ -34,7 +36,13 @@ type redirector struct {
 	redirectUntil atomic.Int64
 
 	mutex   sync.Mutex
+	refused signatureFilter
 	clients [redirectBucketCount]redirectedClient
+}
+
+// newRedirector takes the longest time for which a transfer is valid.
+func newRedirector(expiryWindow time.Duration) *redirector {
+	return &redirector{startTime: time.Now(), refused: signatureFilter{seed: maphash.MakeSeed(), retention: expiryWindow}}
 }
 
 type redirectedClient struct {
@@ -47,20 +55,19 @@ type redirectedClient struct {
 
 // RecordLag takes each result of replica.Replica.EstimateLag. Only one goroutine may call it.
 func (s *Service) RecordLag(lag time.Duration) {
-	if state := &s.redirects; lag > maxToleratedLag && s.config.Network.GetLatest().Validators.Len() >= minRedirectValidators {
+	if state := s.redirects; lag > maxToleratedLag && s.config.Network.GetLatest().Validators.Len() >= minRedirectValidators {
 		state.redirectUntil.Store(max(state.redirectUntil.Load(), int64(time.Since(state.startTime)+min(redirectFactor*lag, maxRedirectDuration))))
 	}
 }
 
 // isRedirected reports whether the node refuses those of transfers that are new.
 func (r *redirector) isRedirected(clientHash uint64, transfers []transfer.Transfer) bool {
-	now := time.Since(r.startTime)
-	if int64(now) >= r.redirectUntil.Load() {
+	if int64(time.Since(r.startTime)) >= r.redirectUntil.Load() {
 		return false
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	client := &r.clients[clientHash%redirectBucketCount]
+	client, now := &r.clients[clientHash%redirectBucketCount], time.Since(r.startTime)
 	if client.isAwaited && slices.ContainsFunc(transfers, func(offered transfer.Transfer) bool { return offered.Signature == client.signature }) {
 		duration := firstExemptionDuration
 		if client.hasReturned {
@@ -68,14 +75,17 @@ func (r *redirector) isRedirected(clientHash uint64, transfers []transfer.Transf
 		}
 		*client = redirectedClient{exemptUntil: now + duration, hasReturned: true}
 	}
-	return now >= client.exemptUntil
+	return now >= client.exemptUntil &&
+		!slices.ContainsFunc(transfers, func(offered transfer.Transfer) bool { return r.refused.mayHaveSignature(&offered.Signature, now) })
 }
 
 // recordRedirect follows the refusal of refused.
 func (r *redirector) recordRedirect(clientHash uint64, refused *transfer.Transfer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if client, now := &r.clients[clientHash%redirectBucketCount], time.Since(r.startTime); now >= client.replaceAt {
+	client, now := &r.clients[clientHash%redirectBucketCount], time.Since(r.startTime)
+	r.refused.addSignature(&refused.Signature, now)
+	if now >= client.replaceAt {
 		client.hasReturned = client.hasReturned && !client.isAwaited
 		client.signature, client.replaceAt, client.isAwaited = refused.Signature, now+returnTimeout, true
 	}

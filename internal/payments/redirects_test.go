@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -100,5 +101,61 @@ func TestValidatorOfASmallNetworkRefusesNothingForItsLag(t *testing.T) {
 	runRedirectingNode(t, minRedirectValidators-1, func(_ *testing.T, node *testNode) {
 		node.RecordLag(time.Hour)
 		node.expectAdmission(true, 1, pooltest.NewTransfer(1, 0, 1, 0))
+	})
+}
+
+func TestLaggingValidatorAdmitsAResendDespiteOtherClientsOfItsAddress(t *testing.T) {
+	runRedirectingNode(t, minRedirectValidators, func(_ *testing.T, node *testNode) {
+		for transfers := range slices.Chunk(pooltest.NewSequence(1, 0, 12), 4) {
+			// Only transfers[1] is resent. The others belong to a client that fails over.
+			node.RecordLag(time.Second)
+			for _, offered := range transfers[:3] {
+				node.expectAdmission(false, 1, offered)
+			}
+			time.Sleep(retryDelay)
+			node.expectAdmission(true, 1, transfers[1])
+			node.expectAdmission(false, 1, transfers[3])
+			time.Sleep(returnTimeout)
+		}
+	})
+}
+
+func TestFloodEvictsNoRedirectedTransfer(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
+		const expiryWindow, floodSize = time.Minute, 100_000
+		state := newRedirector(expiryWindow)
+		state.redirectUntil.Store(int64(time.Hour))
+		countRedirects := func(firstNumber, count int) (redirectCount int) {
+			offered := make([]transfer.Transfer, 1)
+			for number := range count {
+				binary.BigEndian.PutUint64(offered[0].Signature[:], uint64(firstNumber+number))
+				if state.isRedirected(1, offered) {
+					state.recordRedirect(1, &offered[0])
+					redirectCount++
+				}
+			}
+			return redirectCount
+		}
+		// Transfers 0 and 1 are the samples of the address and never return, so it gets no exemption.
+		countRedirects(0, 1)
+		time.Sleep(expiryWindow - time.Second)
+		countRedirects(1, 1)
+		const resendCount = 100
+		if count := countRedirects(2, resendCount); count != resendCount {
+			t.Fatalf("%d new transfers were redirected, expected %d", count, resendCount)
+		}
+		for step := 1; step <= 4; step++ {
+			time.Sleep(expiryWindow / 4)
+			if count := countRedirects(step*floodSize, floodSize); count < floodSize*99/100 {
+				t.Fatalf("step %d: only %d of %d new transfers were redirected", step, count, floodSize)
+			}
+			if count := countRedirects(2, resendCount); count != 0 {
+				t.Fatalf("step %d: %d resends were redirected, expected 0", step, count)
+			}
+		}
+		time.Sleep(2 * expiryWindow)
+		if count := countRedirects(4*floodSize+1, resendCount); count != resendCount {
+			t.Fatalf("after two expiry windows, the filter still has %d signatures", resendCount-count)
+		}
 	})
 }

@@ -104,7 +104,7 @@ type Service struct {
 	application      application.Application
 	waiters          *waiterSet
 	proofSubscribers proofSubscribers
-	redirects        redirector
+	redirects        *redirector
 	// recentBlocks is filled by the loop and loadedBlocks by queries, so a scan does not evict new blocks.
 	recentBlocks, loadedBlocks blockCache
 	// speculatedBlocks has the last blocks of OnSpeculation, by height. Only the executing goroutine uses it.
@@ -198,7 +198,7 @@ func New(config Config) *Service {
 	if config.Threshold == 0 {
 		config.Threshold = chain.NetworkThreshold
 	}
-	service := &Service{config: config, redirects: redirector{startTime: time.Now()}}
+	service := &Service{config: config, redirects: newRedirector(time.Duration(config.Network.Parameters.GetExpiryWindowSeconds()) * time.Second)}
 	service.pool = mempool.New(mempool.Config{
 		Network: config.Network, Ledger: config.Ledger, Verifier: config.Verifier,
 		Budget: mempool.NewBudget(time.Now), OnPending: config.OnPending,

@@ -54,7 +54,7 @@ At 11,000/s, 0.4% of the transfers that a node took without a lag needed over 1.
 A redirect costs the client about 400 ms, so the limit, at first 350 ms, is 250.
 
 A client with one node must still be served. The node remembers one refused transfer per address, and exempts the address if that one returns.
-A table of all refused ids was not built, because a flood could overwrite it.
+That alone [starved a client that shared its address](../bugs/lagging-validator-starved-a-client.md), so a Bloom filter now admits every transfer that returns.
 
 The first version failed in two ways. A starved validator stops following the rounds, and so measured no lag; a core that is behind now counts too, and a lag is remembered for longer.
 And about a tenth of the transfers at lagging nodes were accepted, probably because a random client had returned by chance and was exempt for 30 s. The first exemption now lasts 1 s.
