@@ -20,7 +20,7 @@ const (
 	maxBacklogWait, maxWaitDivisor = 2 * time.Second, 30
 	// A grant counts as a part of the backlog until a submission follows, or for at most grantLifetime.
 	grantLifetime = 100 * time.Millisecond
-	// One caller per minGrantInterval passes in any case, because the open transfers may be waiting for causes of their own.
+	// One caller per minGrantInterval passes in any case, because the open transfers may be waiting for causes that no node reports.
 	minGrantInterval = time.Second
 )
 
@@ -40,8 +40,9 @@ type capacityQueue struct {
 	waiters                 list.List
 	// resetAt is the last reset of grantedCount, and openAt the last time at which a caller could pass.
 	resetAt, openAt time.Time
-	// lowLoadAt is the last time with fewer than minBacklogLimit transfers in flight.
-	lowLoadAt time.Time
+	// lowLoadAt is the last time with fewer than minBacklogLimit transfers in flight, apart from the ownCauseCount that have hasOwnCause.
+	lowLoadAt     time.Time
+	ownCauseCount int
 }
 
 // WaitForCapacity blocks while the network is so overloaded, or has stalled for so long, that a new transfer could expire in
@@ -86,7 +87,7 @@ func (s *submitter) waitForCapacity(ctx context.Context, transferCount int, stal
 // countFreeCapacity returns the number of further transfers that the client would send soon.
 func (s *submitter) countFreeCapacity(now time.Time) int {
 	maxWait := min(maxBacklogWait, s.client.chainClock.window/maxWaitDivisor)
-	if s.stats.InFlightCount < minBacklogLimit {
+	if s.stats.InFlightCount-s.capacity.ownCauseCount < minBacklogLimit {
 		s.capacity.lowLoadAt = now
 	}
 	if min(now.Sub(s.progressAt), now.Sub(s.capacity.lowLoadAt)) > maxWait+s.hedging.delay {
@@ -119,6 +120,16 @@ func (s *submitter) grantCapacity(now time.Time) {
 		freeCount = 0
 	}
 	queue.freeCount.Store(freeCount)
+}
+
+// setOwnCause records whether a working network may leave open without a result. Such a transfer is no evidence of a stall.
+func (q *capacityQueue) setOwnCause(open *submission, hasOwnCause bool) {
+	if open.hasOwnCause {
+		q.ownCauseCount--
+	}
+	if open.hasOwnCause = hasOwnCause; hasOwnCause {
+		q.ownCauseCount++
+	}
 }
 
 // useGrant follows the start of a submission, which need not have had a grant.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -117,6 +118,52 @@ func TestStuckTransfersBlockNoPayment(t *testing.T) {
 			t.Errorf("%d payments are not final and the last ended at %s, expected all final within 100ms", failedCount, slices.Max(endTimes))
 		}
 	})
+}
+
+func TestPaymentsThatWaitForTheirOwnCauseBlockNoOther(t *testing.T) {
+	for _, reason := range []Reason{"", ReasonUnknownSender, ReasonInsufficientFunds, ReasonUncoveredLimit, ReasonNotYetValid} {
+		t.Run(cmp.Or(string(reason), "threshold"), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				const stuckCount = 1000
+				ledger, stuckKey, options := rpctest.NewChain(t, "test"), getAccountKey(1), SubmitOptions{}
+				if reason == "" {
+					options.Threshold = MaxThreshold
+				}
+				produceBlocks(t, ledger, time.Second)
+				client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+					for index, offered := range request.Transfers {
+						single := *request
+						single.Transfers = request.Transfers[index : index+1]
+						deliverSingle := func(results []api.Result) {
+							results[0].RequestIndex = index
+							deliver(results)
+						}
+						if offered.Sender != stuckKey.GetPublicKey() {
+							ledger.Submit(ctx, &single, deliverSingle)
+						} else if reason != "" {
+							refuseAll(reason)(ctx, &single, deliverSingle)
+						}
+					}
+				}})
+				var stuckCalls sync.WaitGroup
+				for range stuckCount {
+					stuckCalls.Go(func() { _, _ = client.NewWallet(stuckKey).SendPayment(t.Context(), testPayment, options) })
+					time.Sleep(10 * time.Millisecond)
+				}
+				if openCount := client.GetStats().InFlightCount; openCount < minBacklogLimit {
+					t.Errorf("%d transfers are stuck, expected at least %d", openCount, minBacklogLimit)
+				}
+				if endTimes, failedCount := sendPayments(t, client, 10, 0); failedCount != 0 || slices.Max(endTimes) > time.Second {
+					t.Errorf("%d payments are not final and the last ended at %s, expected all final within 1s", failedCount, slices.Max(endTimes))
+				}
+				client.Close()
+				stuckCalls.Wait()
+				if count := client.submitter.capacity.ownCauseCount; count != 0 {
+					t.Errorf("ownCauseCount is %d after Close, expected 0", count)
+				}
+			})
+		})
+	}
 }
 
 func TestWaitForCapacityEndsWithItsContextAndItsClient(t *testing.T) {

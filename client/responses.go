@@ -70,6 +70,8 @@ func (s *submitter) handleRefusal(responded *attempt, failed failure) {
 			ErrInvalid, s.client.network.ChainID, failed.reason)
 	case ReasonNoQuorum, ReasonCatchingUp, ReasonHalted:
 		target.pauseRequests(maxRetryAfter)
+	case ReasonUnknownSender, ReasonInsufficientFunds, ReasonUncoveredLimit, ReasonUnknownRecipient, ReasonNotYetValid, ReasonPruned, ReasonThresholdUnreachable:
+		s.capacity.setOwnCause(current, true)
 	}
 	s.handleFailure(responded, failed)
 }

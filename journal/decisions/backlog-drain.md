@@ -17,7 +17,7 @@ The process used under one of its two cores, and the validators were saturated. 
 | Payments wait unsigned, and the backlog only refills the windows | Chosen. `WaitForCapacity` gives callers with their own signers the same. |
 
 The backlog holds half as many transfers as the nodes do, so one waits about half a latency. We first also paused while its oldest had waited 2 s. With longer latencies that emptied it in bursts, so the age now only removes the minimum of 256.
-Signing also pauses in a stall, except for one caller a second, since the open transfers may be waiting for funds or a high threshold. A payment with `ExpiresIn` has a deadline, and does not wait.
+Signing also pauses in a stall, except for one caller a second. Transfers that [wait for funds or a high threshold](../bugs/waiting-payments-blocked-others.md) do not indicate one. A payment with `ExpiresIn` has a deadline, and does not wait.
 The TypeScript client has no windows per node. It keeps as many payments open as had a result in the last 4 s, and at least 256. It was not run under an overload.
 
 | small network, 60 s of overload | final | per second in each 10 s of the backlog |
