@@ -220,7 +220,7 @@ func (l *Ledger) runFlush(f *flush) error {
 	l.table.layout, l.table.overlays = update.next, slices.Delete(l.table.overlays, 0, 1)
 	l.tableLock.Unlock()
 	l.flushCount.Add(1)
-	go l.store.buildIndexFilters(l.flushContext, update.next)
+	go l.store.buildIndexFilters(l.flushContext, update.next.indexRuns)
 	l.addressSets.removeUnused(l.store.catalog.listStates())
 	return l.store.removeObsoleteStates()
 }

@@ -42,9 +42,9 @@ func (f *dataFile) mayHaveKey(key uint32) bool {
 	return *word&mask == mask
 }
 
-// buildIndexFilters gives each large index run of y its filter, unless that has been tried. A failure changes only the speed.
-func (s *store) buildIndexFilters(ctx context.Context, y *layout) {
-	for _, f := range y.indexRuns {
+// buildIndexFilters gives each large one of indexRuns its filter, unless that has been tried. A failure changes only the speed.
+func (s *store) buildIndexFilters(ctx context.Context, indexRuns []*dataFile) {
+	for _, f := range indexRuns {
 		if f.isLargeIndex() && f.count <= maxFilteredKeys && !f.filter.isRequested.Swap(true) {
 			_ = s.buildIndexFilter(ctx, f)
 		}

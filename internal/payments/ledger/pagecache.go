@@ -57,7 +57,7 @@ func (l *Ledger) startPreload() {
 	go func() {
 		defer close(done)
 		l.store.preloadFiles(files)
-		l.store.buildIndexFilters(l.flushContext, opened)
+		l.store.buildIndexFilters(l.flushContext, opened.indexRuns)
 	}()
 }
 
