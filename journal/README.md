@@ -134,6 +134,15 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Stored seals and outcome trees](decisions/stored-seals.md)
 - [Which process has a validator's weight](decisions/weight-of-a-standby.md)
 - [What the fixes of halts, forks and losses cost the main job](decisions/cost-of-the-first-fixes.md)
+- [Draining a backlog](decisions/backlog-drain.md)
+- [The capacity of a burst](decisions/burst-capacity.md)
+- [A follower's cost outside signatures](decisions/follower-cost.md)
+- [Confirmations that miss the proposal](decisions/late-confirmations.md)
+- [How a leader knows that the new set has a live quorum](decisions/live-quorum-of-a-change.md)
+- [What moving a block costs](decisions/network-cost.md)
+- [Root sums: signature checks without square roots](decisions/root-sums.md)
+- [Rounds under a backlog](decisions/saturated-rounds.md)
+- [Clients that send to a random validator](decisions/simple-clients.md)
 
 ## Bugs
 
@@ -154,11 +163,14 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The archive of an exported chain proved no past balance, and lacked the last block](bugs/archive-of-an-exported-chain.md)
 - [An archive's source could fill its log and memory](bugs/archive-source-filled-the-log.md)
 - [An archive followed the redirects of its source](bugs/archive-source-redirects.md)
+- [An archive was ready although it could not give all its proofs](bugs/archive-was-ready-without-its-proofs.md)
 - [An archive that lost its configuration pruned its history](bugs/archive-without-configuration.md)
 - [The final audit stalled 300 validators on one machine](bugs/audit-on-one-disk.md)
+- [A backlog expired in the client](bugs/backlog-expired-in-the-client.md)
 - [A backup from before a key rotation did not start](bugs/backup-from-before-a-rotation.md)
 - [A successor proved the exported balance for earlier times](bugs/balance-before-the-genesis.md)
 - [A voting node gave `no_quorum` for a balance](bugs/balance-error-named-the-wrong-cause.md)
+- [`account --at --out` wrote a file that `verify` refused](bugs/balance-file-that-verify-refused.md)
 - [Stored blocks had no proof](bugs/blocks-without-proofs.md)
 - [The testbed's audit and the devnet failed on a node that was briefly unavailable](bugs/brief-unavailability-in-tools.md)
 - [A new observer rarely reached 50%](bugs/certificate-in-a-gap-starved-an-observer.md)
@@ -166,12 +178,14 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Over two sites, clients and observers did not reach 50%](bugs/certificates-over-several-sites.md)
 - [In a stall, a change applied after its expiry](bugs/change-applied-after-its-expiry.md)
 - [An accepted change left only suspended leaders](bugs/change-left-no-leader.md)
+- [A change from a stall still left no quorum](bugs/change-outlasted-the-hold-after-a-stall.md)
 - [An accepted change brought the banned weight to 33%](bugs/change-raised-the-banned-weight.md)
 - [Three faults of changes around a stall](bugs/changes-around-a-stall.md)
 - [`check-config` accepted a file with which an archive could not start](bugs/check-config-and-the-archive-key.md)
 - [A `chown` after a crash counted as a copy](bugs/chown-counts-as-a-copy.md)
 - [A home that stopped cleanly during its registration counted as a crashed one](bugs/clean-stop-during-a-registration.md)
 - [Client and process tests that failed on a busy machine](bugs/client-and-process-tests-under-load.md)
+- [Clients avoided nearly all nodes after a slow start](bugs/clients-avoided-nodes-after-a-slow-start.md)
 - [One validator made `verify.js` reject every proof](bugs/cofactored-signatures-in-javascript.md)
 - [Two faulty blocks suspended all backup leaders of a round](bugs/complaints-about-backup-leaders.md)
 - [A confirmation after a rotation was discarded](bugs/confirmation-after-a-rotation.md)
@@ -239,6 +253,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A node kept the first valid transition, however light](bugs/first-transition-was-kept.md)
 - [One validator could exhaust the relay budgets of others](bugs/flood-exhausted-a-relay-budget.md)
 - [Floods that delay a resumption beyond 10 s](bugs/floods-and-resumption.md)
+- [A validator outside the live rounds forwarded to random leaders](bugs/follower-forwarded-to-random-leaders.md)
 - [The log of a validator that only followed the chain grew without bound](bugs/follower-log-grew.md)
 - [Formatting a key printed its seed](bugs/formatted-seed.md)
 - [A former holder with an intact home assumed a loss of data](bugs/former-holder-assumed-a-loss-of-data.md)
@@ -275,8 +290,10 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Validators over 15 s behind a sole quorum reported current balances](bugs/lag-behind-a-sole-quorum.md)
 - [A follower counted part of its lag twice](bugs/lag-counted-twice.md)
 - [Three lagging nodes hid a final transfer](bugs/lagging-nodes-ended-a-lookup.md)
+- [A lagging validator starved a client that had no other node](bugs/lagging-validator-starved-a-client.md)
 - [An era's last block bypassed the payload limit](bugs/last-block-payload-limit.md)
 - [An archive that responded last hid deposits](bugs/late-archive-hid-deposits.md)
+- [Relays forwarded an oversized proposal after its round](bugs/late-oversized-proposals.md)
 - [A late proof made the client select an old state](bugs/late-proof-selected-an-old-state.md)
 - [Late resumptions at 300 validators](bugs/late-resumptions.md)
 - [Late transfers sustained an overload](bugs/late-transfers-sustained-an-overload.md)
@@ -285,10 +302,12 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A damaged ledger waited for an operator, and damaged blocks for a reader](bugs/ledger-rebuild.md)
 - [A light change removed or hid the proofs of earlier blocks](bugs/light-change-removed-proofs.md)
 - [Symbolic links split the record of a key's nonces](bugs/linked-nonce-files.md)
+- [`load` failed with many accounts, and kept funds after an overload](bugs/load-lookups-and-refund.md)
 - [One long catch-up response left an archive without proofs](bugs/long-chain-of-commits.md)
 - [A long idle round made healthy validators unready](bugs/long-idle-round-made-validators-unready.md)
 - [A look-up waited twice for a paused node](bugs/lookup-waited-twice.md)
 - [Lost and damaged blocks](bugs/lost-blocks.md)
+- [A lost epoch notice caused a penalty for an honest peer](bugs/lost-epoch-notice-caused-a-penalty.md)
 - [A lost `version1-reported` let a rebuild execute adopted blocks](bugs/lost-list-of-reported-blocks.md)
 - [A crash took the proofs of reported blocks](bugs/lost-proofs-of-reported-blocks.md)
 - [A copy never repeated a registration that a peer had lost](bugs/lost-registration-of-a-copy.md)
@@ -301,6 +320,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Two valid transfers of the key -B stopped the chain](bugs/negative-base-point.md)
 - [A resumed node gave `not_found` for a final transfer](bugs/negative-lookup-after-a-pause.md)
 - [A healthy node denied a transfer of one of its latest blocks](bugs/negative-results-during-execution.md)
+- [A burst of new accounts exceeded the memory figure](bugs/new-accounts-exceeded-the-memory-figure.md)
 - [A new home refused the keys and names of later epochs](bugs/new-home-judged-by-the-genesis.md)
 - [A new key that led the first round of its epoch crashed validators](bugs/new-key-led-the-first-round.md)
 - [A validator returned to `no_quorum` just after a stall ended](bugs/no-quorum-after-a-stall-ends.md)
@@ -331,6 +351,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The fuzzer reported that a changed commit verifies](bugs/outdated-fuzz-corpus.md)
 - [Nodes of the previous release counted as faulty](bugs/outdated-nodes.md)
 - [A new payment took the id of the previous one](bugs/outdated-nonces.md)
+- [An overload left a client one or two nodes](bugs/overload-left-a-client-two-nodes.md)
 - [Silent nodes and short timeouts defeated the client's windows](bugs/overloaded-client-windows.md)
 - [`transfer --nonce-file KEY` destroyed the key](bugs/overwritten-key.md)
 - [A second start forgot that the log was overwritten](bugs/overwritten-log-is-forgotten.md)
@@ -341,9 +362,12 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A pause stalled a line of validators](bugs/pause-stalled-a-line.md)
 - [One paused peer throttled a validator that is a quorum alone](bugs/paused-peer-delayed-every-drain.md)
 - [One paused peer interrupted the service of a validator on a narrow link](bugs/paused-peer-on-a-narrow-link.md)
+- [A paused validator accepted a change that another had refused](bugs/paused-validator-accepted-a-refused-change.md)
 - [`pay` sent other text than its user meant](bugs/pay-sent-ambiguous-rows.md)
 - [`pay` paid rows again with another `--out` or an older journal](bugs/pay-with-another-journal.md)
 - [Each payment downloaded its block](bugs/payload-per-payment.md)
+- [A payroll that an export interrupted could not be finished](bugs/payroll-interrupted-by-an-export.md)
+- [A change that was pending at a stall counted validators that had failed](bugs/pending-change-outlasted-a-stall.md)
 - [One client ended the waits of others](bugs/pending-result-shares.md)
 - [A power loss after a move emptied the copied files](bugs/power-loss-after-a-move.md)
 - [One preempted request delayed the health probes for seconds](bugs/preempted-probe-delayed-the-next.md)
@@ -391,6 +415,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A copy that restarted during its takeover stalled the chain](bugs/restart-during-a-takeover.md)
 - [A restart of a superseded home published its second signature](bugs/restart-of-a-superseded-home.md)
 - [A restart of a waiting moved home overtook its original](bugs/restart-of-a-waiting-moved-home.md)
+- [A restart reset the faucet's limits](bugs/restart-reset-the-faucet.md)
 - [A restarted waiting home halts its original and abstains](bugs/restarted-waiting-home-halts-its-original.md)
 - [A restore hid the last reported block of a lost log](bugs/restore-after-a-lost-log.md)
 - [A restore among many silent peers never finished](bugs/restore-among-silent-peers.md)
@@ -410,17 +435,20 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A key rotation stopped a validator whose `node.key` is mounted](bugs/rotation-with-a-mounted-key.md)
 - [The repair of a file without a marker deleted intact blocks](bugs/salvaged-blocks-with-new-accounts.md)
 - [`resolve --seal` reported the fee 0 and no time](bugs/seal-result-had-no-fee.md)
+- [A second honest archive made statements fail](bugs/second-archive-prevented-a-statement.md)
 - [A second move during a takeover counted as a crash](bugs/second-move-during-a-takeover.md)
 - [A second move of a waiting home needed two confirmations](bugs/second-move-needed-two-confirmations.md)
 - [The second of two needed validators waited for another stall](bugs/second-resumption-waited-again.md)
 - [A superseded process published its second signature in proofs and evidence](bugs/second-signature-in-proofs.md)
 - [A second stop during a takeover leaves the key without a signer](bugs/second-stop-during-a-takeover.md)
 - [The second verification hid reported blocks](bugs/second-verification-hid-blocks.md)
+- [Two tests of settlements depended on the order of goroutines](bugs/settlement-tests-depended-on-scheduling.md)
 - [A nonce file of about 43 busy keys reached its size limit](bugs/shared-nonce-file-fills-up.md)
 - [A short deadline made the client return an old state](bugs/short-deadline-selected-an-old-state.md)
 - [Open calls ended as `canceled` at shutdown](bugs/shutdown-error.md)
 - [A reconnecting client used up the signature budget](bugs/signature-budget-per-address.md)
 - [An error of the signer left a nonce gap](bugs/signer-error-left-a-nonce-gap.md)
+- [Simple clients sustained an overload](bugs/simple-clients-sustained-an-overload.md)
 - [One validator held a restarted validator's fetch at one unit per response](bugs/single-unit-responses.md)
 - [Slow accepts delayed the detection of a silent host](bugs/slow-accepts.md)
 - [A steady reader could not pass a full block](bugs/slow-api-readers.md)
@@ -431,6 +459,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [With a short snapshot interval, snapshots expire before a restore finishes](bugs/snapshots-expire-before-a-restore.md)
 - [A sole validator with slow syncs closed every round without a block](bugs/sole-leader-livelock.md)
 - [A sole quorum forked when its original resumed after a takeover](bugs/sole-quorum-beside-its-copy.md)
+- [A validator that is a quorum alone never applied a change that needed the others](bugs/sole-quorum-outran-the-new-set.md)
 - [A sole quorum finalizes alone after an abandoned takeover](bugs/sole-quorum-withholds-its-units.md)
 - [A sole validator did not name its missing block](bugs/sole-validator-missing-block.md)
 - [Stale or lying nodes decided reads](bugs/stale-and-lying-readers.md)
@@ -461,6 +490,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Commands reported success for a home that could not start](bugs/success-for-a-home-that-cannot-start.md)
 - [A superseded process did not halt after a checkpoint with its copy's signature](bugs/superseded-process-did-not-halt.md)
 - [A paused validator sent a conflicting unit after its copy took over](bugs/superseded-process-sends-units.md)
+- [`--take-over` was dropped in a new home with a retired `node.key`](bugs/take-over-with-a-retired-node-key.md)
 - [Some tests had never been run without their fixes](bugs/tests-without-their-fixes.md)
 - [A wiped validator reported lower thresholds](bugs/threshold-of-a-wiped-validator.md)
 - [Nodes overstated thresholds after a change of the validator set](bugs/thresholds-after-a-change.md)
@@ -480,8 +510,10 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The client passed on fields that it could have checked](bugs/unchecked-fields.md)
 - [A paid transfer was "not found", and a stored block "pruned"](bugs/unconfirmed-negatives.md)
 - [Transfers that lost their funds at an observer hardly became final](bugs/unfunded-backlog-at-an-observer.md)
+- [A part of another payload version emptied an honest block](bugs/unjoinable-part.md)
 - [gRPC requests could have unknown fields](bugs/unknown-protobuf-fields.md)
 - [A resumed node gave `unknown_sender` for a funded account](bugs/unknown-sender-after-a-pause.md)
+- [One disseminator filled honest leaders' blocks without fees](bugs/unpaid-parts.md)
 - [`transfer --nonce` ignored an unreadable configuration directory](bugs/unreadable-user-nonce-file.md)
 - [A retry that no nonce file recorded paid twice after an export](bugs/unrecorded-retry-after-an-export.md)
 - [Two causes of failures in the mesh tests](bugs/unseeded-dial-order.md)
@@ -495,7 +527,10 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [An upgrade with a lost ledger hid intact blocks](bugs/upgrade-with-a-lost-ledger.md)
 - [The removal of validator 0 stopped every observer with one upstream](bugs/upstreams-took-validator-weights.md)
 - [A validator that had missed a few rounds never returned to a fast chain](bugs/validator-served-as-an-observer.md)
+- [A validator that streamed alone had three times the latency](bugs/validator-streamed-alone.md)
+- [Unfunded payments blocked the other wallets of a Go client](bugs/waiting-payments-blocked-others.md)
 - [A wallet failed every payment after an outage](bugs/wallet-deadlock-at-the-skip-limit.md)
 - [An observer never left a wrong advertised address](bugs/wrong-advertised-address.md)
 - [A node ignored an anchor with a wrong hash](bugs/wrong-anchor-was-ignored.md)
+- [Nodes named the wrong validators in an outage](bugs/wrong-validators-named-in-an-outage.md)
 - [A zeroed batch file was trusted if the era began during a registration](bugs/zeroed-log-after-a-registration.md)
