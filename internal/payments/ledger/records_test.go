@@ -62,7 +62,8 @@ func TestChosenIndexesDoNotLengthenProbes(t *testing.T) {
 		}
 		groups := records.getGroups(0)
 		for index := range records.listRecords(0, partitionSize) {
-			group, _ := records.probeGroups(groups, index)
+			group, slot := records.probeGroups(groups, index)
+			distance += int(slot)
 			for position := records.getFirstPosition(index, len(groups)); &groups[position%len(groups)] != group; position++ {
 				distance += slotsPerGroup
 			}

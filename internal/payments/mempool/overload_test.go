@@ -25,7 +25,7 @@ func TestAcceptedTransferHasABoundedWaitInASuddenOverload(t *testing.T) {
 
 // A block of max_payload_bytes would take 2 s here.
 func TestGoodputAndWaitStayFlatUnderOverload(t *testing.T) {
-	const transferTime, capacityPerSecond = 100 * time.Microsecond, 8500
+	const transferTime, capacityPerSecond, maxRoundTime = 100 * time.Microsecond, 8500, 500 * time.Millisecond
 	for _, loadPercent := range []int{100, 130, 400} {
 		t.Run(fmt.Sprint(loadPercent, "%"), func(t *testing.T) {
 			t.Parallel()
@@ -36,8 +36,8 @@ func TestGoodputAndWaitStayFlatUnderOverload(t *testing.T) {
 			}.runPools(t)
 			p99, longestRound := getPercentile(result.delays, 99), getPercentile(result.rounds, 100)
 			t.Logf("p99 %s, longest round %s, %.0f transfers/s, %.2f forwards per transfer", p99, longestRound, result.orderedPerSecond, result.forwardsPerTransfer)
-			if p99 > 3*time.Second || longestRound > targetBlockInterval*3/2 || result.orderedPerSecond < capacityPerSecond*0.95 || result.forwardsPerTransfer > 1.4 {
-				t.Errorf("expected a p99 of at most 3 s, rounds of about %s, %d transfers/s and at most 1.4 forwards", targetBlockInterval, capacityPerSecond)
+			if p99 > 3*time.Second || longestRound > maxRoundTime || result.orderedPerSecond < capacityPerSecond*0.95 || result.forwardsPerTransfer > 1.4 {
+				t.Errorf("expected a p99 of at most 3 s, rounds of at most %s, %d transfers/s and at most 1.4 forwards", maxRoundTime, capacityPerSecond)
 			}
 		})
 	}

@@ -390,6 +390,32 @@ func checkChangeInASocket(t *testing.T, rules chain.RulesVersion, pauseDuration 
 	requireEpoch(t, result, 0)
 }
 
+// An observer of an earlier release sends a change without a deadline.
+func TestPausedValidatorIgnoresAChangeWithoutADeadline(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []chain.RulesVersion{chain.RulesVersion2, chain.RulesVersion3} {
+		t.Run(fmt.Sprint("rules version ", rules), func(t *testing.T) {
+			scenario := newGovernedScenario(4)
+			observer := scenario.AddJoiner()
+			scenario.Parameters.Rules, scenario.AnnouncedRules = rules, rules
+			scenario.MinDuration, scenario.Faults = 25*time.Second, []Fault{{Kind: FaultPause, Nodes: []int{3}, Start: 3 * time.Second, Duration: 7 * time.Second}}
+			scenario.script = func(r *run) {
+				r.runAt(6*time.Second, func() {
+					r.sendMessage(r.nodes[observer], r.nodes[3], r.buildRemoval(2).Append([]byte{transport.KindEpochs + 2}))
+				})
+				r.runAt(9*time.Second, func() {
+					if cause := r.nodes[0].submitChange(r.buildRemoval(2)); cause != membership.CauseNoActiveQuorum {
+						t.Errorf("the cause is %q, expected %q", cause, membership.CauseNoActiveQuorum)
+					}
+				})
+			}
+			result := runChecked(t, scenario)
+			requireFault(t, result, FaultPause)
+			requireEpoch(t, result, 0)
+		})
+	}
+}
+
 // Validator 3 accepts a client's change while it cannot send, so validator 0 does not know of it.
 func TestKnownIssueChangeThatACutOffValidatorHoldsIsRefusedByAnother(t *testing.T) {
 	t.Parallel()
