@@ -13,6 +13,10 @@ const (
 	// A timeout stops the datagrams for datagramPause, unless minProvenUnitCount own units have taken them since the last one.
 	datagramPause      = 400 * time.Millisecond
 	minProvenUnitCount = 4
+	// Each further failed trial doubles the pause, at most maxPauseDoublingCount times, and quadruples the units that
+	// prove the datagrams, at most maxProofGrowthCount times: losses cost few rounds while other validators still use TCP.
+	maxPauseDoublingCount = 5
+	maxProofGrowthCount   = 2
 	// minDatagramMargin is the least result of computeQuorumMargin for datagrams. An overload makes some validators
 	// lag, so a higher one would select the more expensive lane and code when the processors are saturated.
 	minDatagramMargin = 1.0 / 24
@@ -24,14 +28,23 @@ const (
 // as its cause, and the transfers that have waited for it should not also get the slower rounds of TCP.
 type laneState struct {
 	datagramUnitCount int
-	pausedUntil       time.Duration
+	// failureCount is the number of consecutive trials of datagrams that ended in a timeout.
+	failureCount int
+	pausedUntil  time.Duration
 	// marginEra is one above the era of the last own unit after lastUninformedRound if that had minDatagramMargin, and otherwise 0.
 	marginEra chain.Era
 }
 
 func (s *laneState) recordTimeout(now time.Duration) {
-	if s.datagramUnitCount < minProvenUnitCount {
-		s.pausedUntil = now + datagramPause
+	switch {
+	case s.datagramUnitCount >= minProvenUnitCount<<(2*min(s.failureCount, maxProofGrowthCount)):
+		s.failureCount = 0
+	case s.datagramUnitCount > 0:
+		s.pausedUntil = now + datagramPause<<min(s.failureCount, maxPauseDoublingCount)
+		s.failureCount++
+	default:
+		// No own unit was a datagram, so the timeout is no evidence of loss and must not renew a long pause.
+		s.pausedUntil = max(s.pausedUntil, now+datagramPause)
 	}
 	s.datagramUnitCount = 0
 }

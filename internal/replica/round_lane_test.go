@@ -18,3 +18,28 @@ func TestOnlyATimeoutOfUnprovenDatagramsPausesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseDoublesOnlyWhileTrialsOfDatagramsFail(t *testing.T) {
+	var lane laneState
+	var now time.Duration
+	for index, step := range []struct{ unitCount, pauseMilliseconds int }{
+		{3, 400}, {15, 800}, {63, 1600}, {1, 3200}, {0, 400}, {1, 6400}, {1, 12800}, {1, 12800}, {64, 0}, {4, 0}, {1, 400}, {16, 0},
+	} {
+		now = max(now, lane.pausedUntil)
+		lane.datagramUnitCount = step.unitCount
+		lane.recordTimeout(now)
+		if pause, expected := lane.pausedUntil-now, time.Duration(step.pauseMilliseconds)*time.Millisecond; pause != expected {
+			t.Errorf("timeout %d after %d units: the pause is %s, expected %s", index, step.unitCount, pause, expected)
+		}
+	}
+}
+
+func TestTimeoutsOverTCPDoNotRenewALongPause(t *testing.T) {
+	lane := laneState{datagramUnitCount: 1, failureCount: maxPauseDoublingCount}
+	const expectedEnd = datagramPause << maxPauseDoublingCount
+	for now := time.Duration(0); now <= expectedEnd-datagramPause; now += datagramPause {
+		if lane.recordTimeout(now); lane.pausedUntil != expectedEnd {
+			t.Fatalf("after a timeout at %s the pause ends at %s, expected %s", now, lane.pausedUntil, expectedEnd)
+		}
+	}
+}

@@ -60,5 +60,6 @@ Explicit acknowledgments proved not to be rare, and [their rule changed](slow-ma
 
 Every timeout used to stop the datagrams for 400 ms. In `fork-bomb`, a bad leader causes one every 5 s. The 47 rounds in those pauses took 77 ms in the mean, against 66 ms for 632 others,
 and they are the rounds that prove the transfers which the timeout has already delayed. Now a timeout starts a pause only if fewer than four own units have taken datagrams since the last one.
+The pause [doubles while the datagrams keep failing](../bugs/datagram-pause-never-grew.md).
 
 Two bolder rules failed `TestLostDatagramsLeaveShortGaps`, with a gap of 2.6 s when all datagrams vanish from the start: a pause only at a second timeout within about a second, with and without datagrams for the backup leader's attempt.
