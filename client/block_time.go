@@ -29,6 +29,8 @@ type clockReading struct {
 	certified Timestamp
 	// estimated is the present at readAt.
 	estimated, readAt time.Time
+	// advancedAt is the first reading of certified.
+	advancedAt time.Time
 }
 
 // estimatePresent uses only the monotonic clock.
@@ -70,7 +72,10 @@ func (c *chainClock) recordTime(certified Timestamp) clockReading {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, certified := time.Now(), max(certified, c.reading.certified)
-	c.reading = clockReading{certified: certified, estimated: certified.ToTime(), readAt: now}
+	if certified > c.reading.certified {
+		c.reading.advancedAt = now
+	}
+	c.reading.certified, c.reading.estimated, c.reading.readAt = certified, certified.ToTime(), now
 	if c.agreesWithLocalClock(certified) && now.After(c.reading.estimated) {
 		c.reading.estimated = now.Round(0)
 	}
@@ -103,7 +108,7 @@ func (c *Client) readChainClock(ctx context.Context, options SubmitOptions) (_ c
 		}
 		// The query outlives ctx, because other payments may wait for it.
 		select {
-		case response := <-c.chainClock.queries.DoChan("", func() (any, error) { return c.queryChainClock() }):
+		case response := <-c.startClockQuery():
 			if err = response.Err; err == nil || options.MaxRefusals > 0 || c.lifetime.Err() != nil {
 				return response.Val.(clockReading), err
 			}
@@ -117,6 +122,11 @@ func (c *Client) readChainClock(ctx context.Context, options SubmitOptions) (_ c
 		}
 	}
 	return clockReading{}, errors.Join(fmt.Errorf("%w: %w", ErrNoBlockTime, context.Cause(ctx)), err)
+}
+
+// startClockQuery joins the running query if there is one. The caller need not receive the result.
+func (c *Client) startClockQuery() <-chan singleflight.Result {
+	return c.chainClock.queries.DoChan("", func() (any, error) { return c.queryChainClock() })
 }
 
 func (c *Client) queryChainClock() (clockReading, error) {

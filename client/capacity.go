@@ -22,6 +22,19 @@ const (
 	grantLifetime = 100 * time.Millisecond
 	// One caller per minGrantInterval passes in any case, because the open transfers may be waiting for causes that no node reports.
 	minGrantInterval = time.Second
+	// clockQueriesPerWait is the number of queries for the block time that precede a pause for transfers with causeThreshold.
+	clockQueriesPerWait = 4
+)
+
+// ownCause is a reason for which a working network may leave a transfer without a result.
+type ownCause uint8
+
+const (
+	causeNone ownCause = iota
+	// causeThreshold is a threshold above the default.
+	causeThreshold
+	// causeRefusal is a node's reason that is specific to the transfer, such as a lack of funds.
+	causeRefusal
 )
 
 // ErrNoCapacity is wrapped by the error for a payment that was not signed because earlier ones still wait for the network.
@@ -40,9 +53,10 @@ type capacityQueue struct {
 	waiters                 list.List
 	// resetAt is the last reset of grantedCount, and openAt the last time at which a caller could pass.
 	resetAt, openAt time.Time
-	// lowLoadAt is the last time with fewer than minBacklogLimit transfers in flight, apart from the ownCauseCount that have hasOwnCause.
-	lowLoadAt     time.Time
-	ownCauseCount int
+	// lowLoadAt is the last time at which fewer than minBacklogLimit transfers indicated a stall, and queriedAt that of the last query for it.
+	lowLoadAt, queriedAt time.Time
+	// causeCounts counts the open submissions by ownCause. The entry for causeNone has no meaning.
+	causeCounts [causeRefusal + 1]int
 }
 
 // WaitForCapacity blocks while the network is so overloaded, or has stalled for so long, that a new transfer could expire in
@@ -87,9 +101,7 @@ func (s *submitter) waitForCapacity(ctx context.Context, transferCount int, stal
 // countFreeCapacity returns the number of further transfers that the client would send soon.
 func (s *submitter) countFreeCapacity(now time.Time) int {
 	maxWait := min(maxBacklogWait, s.client.chainClock.window/maxWaitDivisor)
-	if s.stats.InFlightCount-s.capacity.ownCauseCount < minBacklogLimit {
-		s.capacity.lowLoadAt = now
-	}
+	s.updateLowLoadTime(now, maxWait/clockQueriesPerWait)
 	if min(now.Sub(s.progressAt), now.Sub(s.capacity.lowLoadAt)) > maxWait+s.hedging.delay {
 		return 0
 	}
@@ -122,14 +134,29 @@ func (s *submitter) grantCapacity(now time.Time) {
 	queue.freeCount.Store(freeCount)
 }
 
-// setOwnCause records whether a working network may leave open without a result. Such a transfer is no evidence of a stall.
-func (q *capacityQueue) setOwnCause(open *submission, hasOwnCause bool) {
-	if open.hasOwnCause {
-		q.ownCauseCount--
+// updateLowLoadTime counts only the transfers that indicate a stall. Those with causeThreshold do so unless the block time
+// advances. They bring no proof that would show that, so it starts a query at most once per queryInterval.
+func (s *submitter) updateLowLoadTime(now time.Time, queryInterval time.Duration) {
+	queue := &s.capacity
+	switch openCount := s.stats.InFlightCount - queue.causeCounts[causeRefusal]; {
+	case openCount < minBacklogLimit:
+		queue.lowLoadAt = now
+	case openCount-queue.causeCounts[causeThreshold] < minBacklogLimit:
+		reading, _ := s.client.chainClock.getReading()
+		if reading.advancedAt.After(queue.lowLoadAt) {
+			queue.lowLoadAt = reading.advancedAt
+		}
+		if min(now.Sub(queue.lowLoadAt), now.Sub(queue.queriedAt)) >= queryInterval && !s.isClosed {
+			queue.queriedAt = now
+			s.client.startClockQuery()
+		}
 	}
-	if open.hasOwnCause = hasOwnCause; hasOwnCause {
-		q.ownCauseCount++
-	}
+}
+
+func (q *capacityQueue) setOwnCause(open *submission, cause ownCause) {
+	q.causeCounts[open.ownCause]--
+	q.causeCounts[cause]++
+	open.ownCause = cause
 }
 
 // useGrant follows the start of a submission, which need not have had a grant.

@@ -101,6 +101,28 @@ func TestPaymentsWaitUnsignedInAStall(t *testing.T) {
 	})
 }
 
+func TestPaymentsAboveTheDefaultThresholdWaitUnsignedInAStall(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const rate, stallSeconds = 500, 10
+		ledger := rpctest.NewChain(t, "test")
+		ledger.AdvanceTime(0)
+		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: ignoreAll})
+		wallet := client.NewWallet(getAccountKey(0))
+		var calls sync.WaitGroup
+		for range stallSeconds * rate {
+			calls.Go(func() {
+				_, _ = wallet.SendPayment(t.Context(), testPayment, SubmitOptions{Threshold: DefaultThreshold + 1})
+			})
+			time.Sleep(time.Second / rate)
+		}
+		if signedCount := client.GetStats().InFlightCount; signedCount < minBacklogLimit || signedCount > minBacklogLimit+4*rate {
+			t.Errorf("%d transfers were signed in the stall, expected %d and those of at most 4 s", signedCount, minBacklogLimit)
+		}
+		client.Close()
+		calls.Wait()
+	})
+}
+
 func TestStuckTransfersBlockNoPayment(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		ledger, stuckSender := rpctest.NewChain(t, "test"), getAccountKey(1).GetPublicKey()
@@ -158,8 +180,8 @@ func TestPaymentsThatWaitForTheirOwnCauseBlockNoOther(t *testing.T) {
 				}
 				client.Close()
 				stuckCalls.Wait()
-				if count := client.submitter.capacity.ownCauseCount; count != 0 {
-					t.Errorf("ownCauseCount is %d after Close, expected 0", count)
+				if counts := client.submitter.capacity.causeCounts; counts[causeThreshold] != 0 || counts[causeRefusal] != 0 {
+					t.Errorf("causeCounts is %v after Close, expected zeros", counts)
 				}
 			})
 		})

@@ -71,7 +71,7 @@ func (s *submitter) handleRefusal(responded *attempt, failed failure) {
 	case ReasonNoQuorum, ReasonCatchingUp, ReasonHalted:
 		target.pauseRequests(maxRetryAfter)
 	case ReasonUnknownSender, ReasonInsufficientFunds, ReasonUncoveredLimit, ReasonUnknownRecipient, ReasonNotYetValid, ReasonPruned, ReasonThresholdUnreachable:
-		s.capacity.setOwnCause(current, true)
+		s.capacity.setOwnCause(current, causeRefusal)
 	}
 	s.handleFailure(responded, failed)
 }

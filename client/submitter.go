@@ -41,8 +41,7 @@ type submission struct {
 	wasExpiring bool
 	// wasExpired is set if it was past its expiry. It selects the backlog and the windows.
 	wasExpired bool
-	// hasOwnCause is set for a threshold above the default, and once a node has given a reason that is specific to the transfer.
-	hasOwnCause bool
+	ownCause   ownCause
 	// leftNodes have failed or were late, and prunedNodes have responded with ReasonPruned.
 	leftNodes, prunedNodes []*node
 	// suspect is the node that the last hedge left. It is at fault if the hedge brings a final result promptly.
@@ -162,7 +161,9 @@ func (s *submitter) startSubmission(started *submission, now time.Time) {
 	s.stats.InFlightCount++
 	s.lastSequence++
 	s.capacity.useGrant()
-	s.capacity.setOwnCause(started, started.threshold > DefaultThreshold)
+	if started.threshold > DefaultThreshold {
+		s.capacity.setOwnCause(started, causeThreshold)
+	}
 	s.hedges.tokens += hedgeRatio
 	started.sequence, started.wasExpired = s.lastSequence, s.isExpired(started, now)
 	started.wasExpiring = started.wasExpired || s.isExpiring(started)
@@ -216,7 +217,7 @@ func (s *submitter) finishSubmission(finished *submission, result Result) {
 	finished.route = nil
 	finished.version++
 	s.stats.InFlightCount--
-	s.capacity.setOwnCause(finished, false)
+	s.capacity.setOwnCause(finished, causeNone)
 	s.addCompletion(finished, result)
 }
 

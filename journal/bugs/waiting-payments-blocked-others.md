@@ -6,9 +6,15 @@
 
 **Cause.** The client took any 256 transfers without a result for a stall, and then let one caller a second sign. The oldest callers were unfunded too, so no result ended the pause.
 
-**Fix.** A transfer does not count toward a stall if its threshold is above the default, or once a node has given a reason that is specific to it, such as `insufficient_funds`.
+**Fix.** A transfer does not count toward a stall once a node has given a reason that is specific to it, such as `insufficient_funds`.
+One above the default threshold counts only while the certified block time stands still.
 The TypeScript client already excluded such refusals, and has one threshold per client.
 
-**Test.** `TestPaymentsThatWaitForTheirOwnCauseBlockNoOther`.
+| rejected rule for a high threshold | of 20,000 payments at threshold 40, expired unsent in a stall of 45 s |
+| --- | --- |
+| It never counts. | 1,700 to 2,000 in three runs |
+| It counts after `no_quorum` or a failed connection. | 0 to 913 in four runs |
 
-**Cost.** In a real stall, payments above the default threshold are signed for as long as the block time is recent, as in ec101492, and may expire. A node's false reason can have the same effect.
+**Tests.** `TestPaymentsThatWaitForTheirOwnCauseBlockNoOther`, `TestPaymentsAboveTheDefaultThresholdWaitUnsignedInAStall`.
+
+**Cost.** While such transfers bring no proofs, the client queries the block time twice a second. A node's false reason can make the client sign in a stall, and those transfers may expire.
