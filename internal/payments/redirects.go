@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
 const (
@@ -22,22 +23,23 @@ const (
 	// A client has returnTimeout to resend a redirected transfer. It then gets no redirect for exemptionDuration,
 	// or for firstExemptionDuration unless it has also resent the one before: a random choice of nodes sometimes repeats one.
 	returnTimeout, firstExemptionDuration, exemptionDuration = 4 * time.Second, time.Second, 30 * time.Second
-	// redirectBucketCount bounds the memory for clients. The clients of one bucket share their state.
-	redirectBucketCount = 256
+	// These bound the memory for addresses and for connections. Those of one bucket share their state.
+	redirectBucketCount, connectionBucketCount = 256, 1024
 )
 
 // redirector makes a lagging validator refuse new transfers, which are final sooner through another node, and which
-// would add to its lag. It refuses no transfer twice, because a client that resends one here may have no other node.
-// It also samples one refused transfer per address, and exempts the address if that one returns
+// would add to its lag. A client that resends one here may have no other node, so every resend exempts its connection briefly.
+// It also samples one refused transfer per connection and per address, and exempts those whose sample returns
 // (journal/decisions/simple-clients.md). It is safe for concurrent use.
 type redirector struct {
 	// startTime is the origin of all times. redirectUntil holds a time.Duration.
 	startTime     time.Time
 	redirectUntil atomic.Int64
 
-	mutex   sync.Mutex
-	refused signatureFilter
-	clients [redirectBucketCount]redirectedClient
+	mutex       sync.Mutex
+	refused     signatureFilter
+	clients     [redirectBucketCount]redirectedClient
+	connections [connectionBucketCount]redirectedClient
 }
 
 // newRedirector takes the longest time for which a transfer is valid.
@@ -60,33 +62,53 @@ func (s *Service) RecordLag(lag time.Duration) {
 	}
 }
 
+// getClients returns the states of the connection and of its address, whose clients may open a connection per request.
+func (r *redirector) getClients(connectionID uint64) (connection, address *redirectedClient) {
+	return &r.connections[connectionID%connectionBucketCount], &r.clients[api.GetClientHash(connectionID)%redirectBucketCount]
+}
+
 // isRedirected reports whether the node refuses those of transfers that are new.
-func (r *redirector) isRedirected(clientHash uint64, transfers []transfer.Transfer) bool {
+func (r *redirector) isRedirected(connectionID uint64, transfers []transfer.Transfer) bool {
 	if int64(time.Since(r.startTime)) >= r.redirectUntil.Load() {
 		return false
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	client, now := &r.clients[clientHash%redirectBucketCount], time.Since(r.startTime)
-	if client.isAwaited && slices.ContainsFunc(transfers, func(offered transfer.Transfer) bool { return offered.Signature == client.signature }) {
-		duration := firstExemptionDuration
-		if client.hasReturned {
-			duration = exemptionDuration
-		}
-		*client = redirectedClient{exemptUntil: now + duration, hasReturned: true}
+	now := time.Since(r.startTime)
+	connection, address := r.getClients(connectionID)
+	connection.checkSample(transfers, now)
+	address.checkSample(transfers, now)
+	if slices.ContainsFunc(transfers, func(offered transfer.Transfer) bool { return r.refused.mayHaveSignature(&offered.Signature, now) }) {
+		connection.exemptUntil = max(connection.exemptUntil, now+firstExemptionDuration)
 	}
-	return now >= client.exemptUntil &&
-		!slices.ContainsFunc(transfers, func(offered transfer.Transfer) bool { return r.refused.mayHaveSignature(&offered.Signature, now) })
+	return now >= max(connection.exemptUntil, address.exemptUntil)
 }
 
 // recordRedirect follows the refusal of refused.
-func (r *redirector) recordRedirect(clientHash uint64, refused *transfer.Transfer) {
+func (r *redirector) recordRedirect(connectionID uint64, refused *transfer.Transfer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	client, now := &r.clients[clientHash%redirectBucketCount], time.Since(r.startTime)
+	now := time.Since(r.startTime)
+	connection, address := r.getClients(connectionID)
 	r.refused.addSignature(&refused.Signature, now)
-	if now >= client.replaceAt {
-		client.hasReturned = client.hasReturned && !client.isAwaited
-		client.signature, client.replaceAt, client.isAwaited = refused.Signature, now+returnTimeout, true
+	connection.offerSample(refused, now)
+	address.offerSample(refused, now)
+}
+
+// checkSample starts an exemption if transfers has the awaited one.
+func (c *redirectedClient) checkSample(transfers []transfer.Transfer, now time.Duration) {
+	if c.isAwaited && slices.ContainsFunc(transfers, func(offered transfer.Transfer) bool { return offered.Signature == c.signature }) {
+		duration := firstExemptionDuration
+		if c.hasReturned {
+			duration = exemptionDuration
+		}
+		*c = redirectedClient{exemptUntil: now + duration, hasReturned: true}
+	}
+}
+
+func (c *redirectedClient) offerSample(refused *transfer.Transfer, now time.Duration) {
+	if now >= c.replaceAt {
+		c.hasReturned = c.hasReturned && !c.isAwaited
+		c.signature, c.replaceAt, c.isAwaited = refused.Signature, now+returnTimeout, true
 	}
 }

@@ -120,6 +120,36 @@ func TestLaggingValidatorAdmitsAResendDespiteOtherClientsOfItsAddress(t *testing
 	})
 }
 
+func TestResendExemptsItsConnectionDespiteOtherClients(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
+		state, transfers := newRedirector(time.Minute), pooltest.NewSequence(1, 0, 9)
+		state.redirectUntil.Store(int64(time.Hour))
+		expectRedirect := func(isExpected bool, connectionID uint64, index int) {
+			t.Helper()
+			if isRedirected := state.isRedirected(connectionID, transfers[index:index+1]); isRedirected != isExpected {
+				t.Fatalf("the redirect of transfer %d is %t, expected %t", index, isRedirected, isExpected)
+			} else if isRedirected {
+				state.recordRedirect(connectionID, &transfers[index])
+			}
+		}
+		// A client that fails over holds the samples of the address and of sharedConnection.
+		const sharedConnection, ownConnection = 1, 2
+		expectRedirect(true, sharedConnection, 0)
+		for index := 1; index <= 3; index += 2 {
+			expectRedirect(true, ownConnection, index)
+			expectRedirect(false, ownConnection, index)
+			expectRedirect(false, ownConnection, index+1)
+			time.Sleep(firstExemptionDuration)
+		}
+		expectRedirect(true, sharedConnection, 5)
+		expectRedirect(false, sharedConnection, 5)
+		expectRedirect(false, sharedConnection, 6)
+		time.Sleep(exemptionDuration / 2)
+		expectRedirect(false, ownConnection, 7)
+		expectRedirect(true, sharedConnection, 8)
+	})
+}
+
 func TestFloodEvictsNoRedirectedTransfer(t *testing.T) {
 	testutil.RunInBubble(t, func(t *testing.T) {
 		const expiryWindow, floodSize = time.Minute, 100_000
@@ -129,6 +159,7 @@ func TestFloodEvictsNoRedirectedTransfer(t *testing.T) {
 			offered := make([]transfer.Transfer, 1)
 			for number := range count {
 				binary.BigEndian.PutUint64(offered[0].Signature[:], uint64(firstNumber+number))
+				state.connections[1] = redirectedClient{} // An exemption of the connection would hide an eviction.
 				if state.isRedirected(1, offered) {
 					state.recordRedirect(1, &offered[0])
 					redirectCount++

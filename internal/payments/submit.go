@@ -24,7 +24,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		deliverProvisional: request.DeliverProvisional, verifiesProofs: api.VerifiesProofs(ctx),
 	}
 	refusalReason := cmp.Or(unavailableReason, current.refusalReason, current.getLimitReason(owner))
-	isRedirected := refusalReason == "" && s.redirects.isRedirected(owner.clientHash, request.Transfers)
+	isRedirected := refusalReason == "" && s.redirects.isRedirected(request.ConnectionID, request.Transfers)
 	if isRedirected {
 		refusalReason = api.ReasonOverloaded
 	}
@@ -48,7 +48,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, delive
 		case mempool.VerdictQueued:
 		case mempool.VerdictRefused:
 			if isRedirected && decision.Reason == api.ReasonOverloaded {
-				s.redirects.recordRedirect(owner.clientHash, &request.Transfers[index])
+				s.redirects.recordRedirect(request.ConnectionID, &request.Transfers[index])
 			}
 			results = append(results, buildAttemptResult(index, decision.ID, api.StatusRefused, decision.Reason))
 		default:
