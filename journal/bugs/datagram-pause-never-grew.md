@@ -28,6 +28,7 @@ Without loss, `fork-bomb`, `slow-leaders`, `outage` and `burst` have the same co
 
 | build | without loss | three windows with 10% loss |
 | --- | ---: | --- |
+| before | 168 | 64, 65, 93 |
 | this fix, two runs | 213, 229 | 118, 145, 158 and 130, 170, 180 |
 | the last release | 214 | 219, 220, 206 |
 
