@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,6 +121,30 @@ func TestPaymentsAboveTheDefaultThresholdWaitUnsignedInAStall(t *testing.T) {
 		}
 		client.Close()
 		calls.Wait()
+	})
+}
+
+func TestKnownIssuePaymentSignedAtTheStartOfAStallExpiresUnsent(t *testing.T) {
+	expectFailureInVirtualTime(t, "the backlog at the start of a stall outlives its expiry", func(t *testing.T) error {
+		const paymentCount, poolSize = 200, 50
+		ledger := rpctest.NewChain(t, "test")
+		ledger.AdvanceTime(0)
+		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: limitThroughput(ledger, poolSize, testWindow*3/4)})
+		var calls sync.WaitGroup
+		var unsentCount atomic.Int64
+		for range paymentCount {
+			calls.Go(func() {
+				result, err := client.NewWallet(getAccountKey(0)).SendPayment(t.Context(), testPayment, SubmitOptions{})
+				if err == nil && result.SendCount == 0 {
+					unsentCount.Add(1)
+				}
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+		if calls.Wait(); unsentCount.Load() > 0 {
+			return fmt.Errorf("%d of %d signed transfers were never sent", unsentCount.Load(), paymentCount)
+		}
+		return nil
 	})
 }
 
