@@ -33,3 +33,4 @@ Without loss, `fork-bomb`, `slow-leaders`, `outage` and `burst` have the same co
 | the last release | 214 | 219, 220, 206 |
 
 Under a tenth of the datagrams continue. In the simulator they come from validators whose trials succeeded. Counting the gaps in received sequence numbers would show the loss directly, and was not tried.
+`TestKnownIssueSustainedDatagramLossLowersTheBlockRate` (long) is the expected failure.
