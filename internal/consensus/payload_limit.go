@@ -69,14 +69,6 @@ func (c *Core) IsBroadcastOversized(round chain.Round, leader chain.ValidatorInd
 	return size > max(basePayloadLimit, payloadGrowthFactor*maxMedian)+max(minUsualBundleBytes, usualBundleBytesPerValidator*c.validators.Len())
 }
 
-// getBasePayloadSize returns 0 unless the base is a proposal of the previous round with a block.
-func (c *Core) getBasePayloadSize() int {
-	if c.base == nil || !c.base.Body.HasBlock || c.base.Body.Round+1 != c.round {
-		return 0
-	}
-	return int(c.base.Vote.Header.PayloadSize)
-}
-
 // IsLoaded reports whether the median of the recent payloads is at least minLoadedPayloadBytes.
 func (c *Core) IsLoaded() bool {
 	return c.computePayloadLimit(cmp.Or(c.head, c.graph.Genesis)) >= payloadGrowthFactor*minLoadedPayloadBytes

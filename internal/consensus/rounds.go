@@ -161,7 +161,7 @@ func (c *Core) enterRound(round chain.Round) {
 	}
 	c.pacemaker.EnterRound(c.now, pacemaker.RoundStart{
 		Round: round, LeaderCount: len(c.leaders), OwnRank: ownRank, AbsentCount: c.countAbsentIfSoleQuorum(),
-		IsIdle: c.hasNothingToOrder(), IsLoaded: c.IsLoaded(), PayloadBytes: c.getBasePayloadSize(), RoundTrip: c.config.Host.GetRoundTrip(),
+		IsIdle: c.hasNothingToOrder(), IsLoaded: c.IsLoaded(), RoundTrip: c.config.Host.GetRoundTrip(),
 		MustAwaitPeers: len(c.changeRounds) != 0 && c.validators.IsQuorum(c.validators.Weights[c.config.Self]),
 	})
 	c.releaseDeferred()

@@ -29,8 +29,6 @@ That restored rounds of about 500 ms, but the one run with it, at 8 million acco
 **Competing proposals.** A broadcast of 1 to 2 MB took 200 to 750 ms, and the hedge came after about 650. The backup then got every entry again and broadcast a second full block.
 That split the confirmations and made the next round late too, for up to five rounds.
 
-With these and other changes, three shortened runs of `burst-failure` had a p99 of 2.1 to 3.3 s. Its slowest transfers come while the lost validators return, not while they are absent.
-
 ## Costs
 
 - Accepted transfers wait longer in an overload, by up to the ratio of the intervals. `overload` was not run again.

@@ -1,7 +1,6 @@
 package pacemaker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -17,8 +16,6 @@ const (
 	recentSampleCount = 6
 	// maxGrowthPercent limits the estimate in percent of the one before the last sample.
 	maxGrowthPercent = 150
-	// A payload lengthens the timeout only from minTypicalPayloadBytes on, and to maxPayloadPercent at most.
-	minTypicalPayloadBytes, maxPayloadPercent = 128 << 10, 250
 )
 
 // DelayEstimator estimates the duration of a round with one of the better leaders. Each round has
@@ -29,43 +26,23 @@ const (
 type DelayEstimator struct {
 	samples  []time.Duration
 	estimate time.Duration
-	// payloadSizes has the payload that began each of the recent rounds.
-	payloadSizes []int
 }
 
 // NewDelayEstimator returns an estimator that starts at initial.
 func NewDelayEstimator(initial time.Duration) *DelayEstimator {
-	return &DelayEstimator{
-		samples: slices.Repeat([]time.Duration{initial}, slowStreakLength-1), estimate: initial, payloadSizes: make([]int, slowStreakLength),
-	}
+	return &DelayEstimator{samples: slices.Repeat([]time.Duration{initial}, slowStreakLength-1), estimate: initial}
 }
 
 // AddSample records the duration of one round.
 func (e *DelayEstimator) AddSample(duration time.Duration) {
-	e.samples = appendRecent(e.samples, duration)
-	// The added millisecond lets the estimate leave a value near zero.
-	e.estimate = min(selectTypical(e.samples), e.estimate*maxGrowthPercent/100+time.Millisecond)
-}
-
-// addPayload records the payload that begins a round, and returns the expected duration of that round in percent of the
-// estimate. The estimate follows larger payloads three rounds late, and payloads take about half of a loaded round.
-func (e *DelayEstimator) addPayload(size int) (percent time.Duration) {
-	typicalSize := max(selectTypical(e.payloadSizes), minTypicalPayloadBytes)
-	e.payloadSizes = appendRecent(e.payloadSizes, size)
-	return time.Duration(min(max(100, 50+50*size/typicalSize), maxPayloadPercent))
-}
-
-func appendRecent[Value any](values []Value, value Value) []Value {
-	if len(values) == delaySampleCount {
-		values = slices.Delete(values, 0, 1)
+	if len(e.samples) == delaySampleCount {
+		e.samples = slices.Delete(e.samples, 0, 1)
 	}
-	return append(values, value)
-}
-
-// selectTypical returns the percentile of values, or the least of the latest ones if that is more.
-func selectTypical[Value cmp.Ordered](values []Value) Value {
-	percentile := slices.Sorted(slices.Values(values))[(len(values)-1)*delayPercentile/100]
-	return max(percentile, slices.Min(values[len(values)-slowStreakLength:]))
+	e.samples = append(e.samples, duration)
+	percentile := slices.Sorted(slices.Values(e.samples))[(len(e.samples)-1)*delayPercentile/100]
+	streak := slices.Min(e.samples[len(e.samples)-slowStreakLength:])
+	// The added millisecond lets the estimate leave a value near zero.
+	e.estimate = min(max(percentile, streak), e.estimate*maxGrowthPercent/100+time.Millisecond)
 }
 
 // GetUpperEstimate returns the second longest of the latest rounds, so one slow leader does not raise it.

@@ -123,8 +123,6 @@ type RoundStart struct {
 	IsIdle bool
 	// IsLoaded is set if the recent payloads are large enough to determine the duration of a round.
 	IsLoaded bool
-	// PayloadBytes is the size of the payload in the previous round's proposal.
-	PayloadBytes int
 	// AbsentCount is the number of inactive validators if this validator is a quorum alone, and else 0.
 	AbsentCount int
 	// MustAwaitPeers is set if this validator is a quorum alone, but needs the units of others. The round then lasts RoundTrip, up to Timing.IdleRound.
@@ -136,8 +134,6 @@ type RoundStart struct {
 // Pacemaker is the round state of one validator in one era.
 type Pacemaker struct {
 	config Config
-	// payloadPercent is the expected duration of the round in percent of the estimate.
-	payloadPercent time.Duration
 	roundState
 	backoffState
 	floorState
@@ -169,7 +165,7 @@ type roundState struct {
 }
 
 // New returns a pacemaker in round 0. The caller calls EnterRound before AdvanceRound.
-func New(config Config) *Pacemaker { return &Pacemaker{config: config, payloadPercent: 100} }
+func New(config Config) *Pacemaker { return &Pacemaker{config: config} }
 
 // GetRound returns the round whose proposal the validator waits for.
 func (p *Pacemaker) GetRound() chain.Round { return p.start.Round }
@@ -207,7 +203,6 @@ func (p *Pacemaker) EnterRound(now time.Duration, start RoundStart) {
 	p.raiseTimeoutFloor(now)
 	p.countBackoffRound(now)
 	wasRepairing := p.IsRepairing()
-	p.payloadPercent = p.config.Estimator.addPayload(start.PayloadBytes)
 	p.roundState = roundState{
 		start: start, enteredAt: now, timeoutAt: now + p.GetTimeout(), oneThirdAt: NoDeadline,
 		collectingAt: NoDeadline, witnessStepAt: NoDeadline, quorumAt: NoDeadline, witnessQuorumAt: NoDeadline,

@@ -70,7 +70,7 @@ func (p *Pacemaker) listTimers(progress *Progress) [8]timer {
 // GetTimeout returns the wait for one leader.
 func (p *Pacemaker) GetTimeout() time.Duration {
 	timing := &p.config.Timing
-	return min(max(p.scaleEstimate(timeoutPercent*p.payloadPercent/100), timing.MinTimeout, p.timeoutFloor), timing.MaxTimeout)
+	return min(max(p.scaleEstimate(timeoutPercent), timing.MinTimeout, p.timeoutFloor), timing.MaxTimeout)
 }
 
 func (p *Pacemaker) scaleEstimate(percent time.Duration) time.Duration {

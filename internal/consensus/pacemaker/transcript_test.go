@@ -27,7 +27,7 @@ func newTranscript() *transcript {
 
 // TestTranscripts runs the files in testdata; -rewrite updates their output. The commands are:
 //
-//	enter [round=N] [rank=N] [leaders=N] [absent=N] [rtt=MS] [kib=N] [idle] [loaded] enters a round, with empty progress
+//	enter [round=N] [rank=N] [leaders=N] [absent=N] [rtt=MS] [idle] [loaded] enters a round, with empty progress
 //	wait for=D [PROGRESS]   follows the deadlines for D, or until the validator must sign
 //	witness-step            calls RecordWitnessStep
 //	large-broadcast [rank=N]   calls RecordLargeBroadcast
@@ -64,8 +64,7 @@ func (s *transcript) runCommand(t *testing.T, command *datadriven.TestData) stri
 			Round:       chain.Round(readInteger(t, command, "round", int(s.GetRound())+1)),
 			LeaderCount: leaderCount, OwnRank: readInteger(t, command, "rank", leaderCount),
 			AbsentCount: readInteger(t, command, "absent", 0), IsIdle: command.HasArg("idle"), IsLoaded: command.HasArg("loaded"),
-			PayloadBytes: readInteger(t, command, "kib", 0) << 10,
-			RoundTrip:    time.Duration(readInteger(t, command, "rtt", 0)) * time.Millisecond,
+			RoundTrip: time.Duration(readInteger(t, command, "rtt", 0)) * time.Millisecond,
 		})
 	case "wait":
 		var duration time.Duration
