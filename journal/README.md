@@ -198,6 +198,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Valid CSV headers were refused with a wrong cause](bugs/csv-headers-with-line-breaks.md)
 - [Damage that a peer found in an old snapshot cost the whole ledger](bugs/damaged-superseded-file.md)
 - [Two tests had data races of their own](bugs/data-races-in-tests.md)
+- [UDP loss near a bare quorum slowed the chain severalfold](bugs/datagram-pause-never-grew.md)
 - [A dead connection to a peer of the second version confirmed a start](bugs/dead-connection-confirmed-a-start.md)
 - [A deposit stream accepted a position of the exported chain](bugs/deposit-position-of-an-exported-chain.md)
 - [A devnet left its directory after SIGHUP](bugs/devnet-hangup.md)
@@ -449,6 +450,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A reconnecting client used up the signature budget](bugs/signature-budget-per-address.md)
 - [An error of the signer left a nonce gap](bugs/signer-error-left-a-nonce-gap.md)
 - [Simple clients sustained an overload](bugs/simple-clients-sustained-an-overload.md)
+- [One shard of a silent leader causes complaints of its honest backup](bugs/single-shard-complaints-of-the-backup.md)
 - [One validator held a restarted validator's fetch at one unit per response](bugs/single-unit-responses.md)
 - [Slow accepts delayed the detection of a silent host](bugs/slow-accepts.md)
 - [A steady reader could not pass a full block](bugs/slow-api-readers.md)
