@@ -69,3 +69,8 @@ The 66 to 124 ms from a proof to its result came from runs whose clocks were not
   A wait for the time now ends at the first recent proof. One further run then had 96% in that period, but 76 and 79% in two later ones, while other jobs overloaded the machine.
 - Several runs of `burst-wide` with 8 million accounts had one or two periods of 10 s at 66 to 78%. We did not trace those.
 - Clients share the capacity by their nodes' shares, not by the age of their backlogs.
+
+## What the testbed no longer offers
+
+The load generator waits for capacity as the client's `Send` methods do, and a waiting payment counts as attempted. Latency still runs from the schedule.
+Scenarios with failover therefore send few expired transfers in an overload. Those with `entry: random` are unchanged, and no scenario has a failover client that signs every payment when it is due.

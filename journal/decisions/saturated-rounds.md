@@ -17,7 +17,7 @@ so one run switched each variant every 3, 6 or 12 s. Rates are of the rounds wit
 | A full block takes up to 750 ms instead of 333. Measured at 667. | 11,000/s | 14,700/s |
 | Under a load, the leader waits 0.2 estimates for a summit level instead of 0.5, and a speculation is postponed by 1/12 instead of 1/4. Measured together. | 14,200/s | 16,100/s |
 | The first shard of a proposal of 512 KiB or more restarts the hedge, once for each of two leaders. Separate runs on other machines; the first also had longer blocks half of the time, and the second has the row above. | 12,400/s overall; about 22 of 96 s in competing proposals | 16,600/s; 2 backups in 199 rounds |
-| A payload above the recent ones lengthens the next timeout, to 2.5 times at most. | 5 hedges in the 9 rounds after one era change of `burst-failure` | not measured alone |
+| A payload above the recent ones lengthens the next timeout, to 2.5 times at most. It was [removed again](burst-capacity.md#what-failed). | 5 hedges in the 9 rounds after one era change of `burst-failure` | not measured alone |
 
 The target interval is eight intervals of small blocks, from 450 to 750 ms, or three such intervals if that is more. The floor was 333 ms. Raising it was not measured alone: a fit of
 `burst-random-entry`, 49 ms plus 54 µs per transfer, predicts 5% more. A *load* is a median payload of 128 KiB, so nothing changes at 3,000 transfers a second.
