@@ -63,7 +63,7 @@ The [manual](../../docs/performance.md) has the alternating runs.
 - **A longer timeout after a large payload** (acecbe87, removed in 8b548525). An independent test of the rounds found that a stuffed block lengthened an accomplice's turn.
   In `slow-leaders-worst` at 12,000/s the p99 was 4.4 s for ec101492, 12.3 s with that change, at 273 MiB, and 4.8 s without it. Those are single runs of a noisy scenario: on other machines ec101492 had 5.8 s,
   and builds that also lacked the postponed backup or the longer blocks had 7.1 and 12.5 s. So the removal is not shown to restore the earlier figure.
-- **Runs that followed each other within 30 s.** They had one genesis, so clients and an archive took certificates of the previous run, and the checker reported forgeries. A later start gave clean runs.
+- **Runs that followed each other within 30 s.** They had one genesis, and the checker reported forgeries, losses and missing results. By the times in the logs, clients and an archive had taken certificates of the previous run, and one record was stale. A later start gave clean runs.
 
 ## What stands in the way
 
