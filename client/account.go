@@ -18,6 +18,10 @@ import (
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
 
+// maxNearEntryCount is the number of entries between two states up to which no further archive is asked for nearer ones.
+// It covers the distance of two samples, and the entries of a busy account in one block.
+const maxNearEntryCount = 4096
+
 // Account is the state of one address after a block.
 type Account struct {
 	// Exists is false for an address that has never received funds.
@@ -136,13 +140,13 @@ func (c *Client) GetActivationNonce(ctx context.Context, address Address) (uint6
 	return state.Nonce, err
 }
 
-// findEnclosingStates returns the nearest states at or below and at or above height that an archive can prove. Height 0 selects the
+// findEnclosingStates returns the nearest states at or below and at or above height that an archive can prove for all accounts. Height 0 selects the
 // activation. Without needsEarlier, a missing earlier state is zero, which has the right EntryCount for height 0.
 func (c *Client) findEnclosingStates(ctx context.Context, address Address, height Height, needsEarlier bool) (earlier, later provedState, _ error) {
 	// An earlier state that leaked keys may have signed yields to the later one of another archive.
 	isTrusted := func(states [2]provedState) bool { return states[0].Height >= c.findMinStateHeight(height) }
 	isSufficient := func(responses [][2]provedState) bool { return slices.ContainsFunc(responses, isTrusted) }
-	responses, err := collectResponses(ctx, c.Inspector, c.getArchivePolicy(), isSufficient, c.bindStatesCall(address, height, needsEarlier))
+	responses, err := collectResponses(ctx, c.Inspector, c.getArchivePolicy(), isSufficient, c.bindStatesCall(address, height, needsEarlier, false))
 	if err != nil {
 		return earlier, later, err
 	}
@@ -150,12 +154,33 @@ func (c *Client) findEnclosingStates(ctx context.Context, address Address, heigh
 	return states[0], states[1], nil
 }
 
+// findNearestStates is findEnclosingStates with the archives' samples of address, which are a bounded number of entries apart.
+// An archive can lack or withhold its samples, so a response with distant states waits for those of others.
+func (c *Client) findNearestStates(ctx context.Context, address Address, height Height, needsEarlier bool) (earlier, later provedState, _ error) {
+	isNear := func(states [2]provedState) bool {
+		return states[0].Height >= c.findMinStateHeight(height) && states[1].EntryCount <= states[0].EntryCount+maxNearEntryCount
+	}
+	isSufficient := func(responses [][2]provedState) bool { return slices.ContainsFunc(responses, isNear) }
+	responses, err := collectResponses(ctx, c.Inspector, c.getArchivePolicy(), isSufficient, c.bindStatesCall(address, height, needsEarlier, true))
+	if err != nil {
+		return earlier, later, err
+	}
+	earlier, later = responses[0][0], responses[0][1]
+	selectNearestStates(responses, &earlier, &later)
+	return earlier, later, nil
+}
+
 // narrowStates replaces earlier and later, which enclose height, by the nearest states that any node proves within secondResponseTimeout.
 func (c *Client) narrowStates(ctx context.Context, address Address, height Height, earlier, later *provedState) {
 	ctx, cancel := context.WithTimeout(ctx, secondResponseTimeout)
 	defer cancel()
 	policy := queryPolicy{count: len(c.nodes.nodes), stragglerTimeout: secondResponseTimeout}
-	responses, _ := collectResponses(ctx, c.Inspector, policy, nil, c.bindStatesCall(address, height, false)) // The given states remain valid.
+	responses, _ := collectResponses(ctx, c.Inspector, policy, nil, c.bindStatesCall(address, height, false, true)) // The given states remain valid.
+	selectNearestStates(responses, earlier, later)
+}
+
+// selectNearestStates replaces earlier and later by those states of responses that lie between them.
+func selectNearestStates(responses [][2]provedState, earlier, later *provedState) {
 	for _, states := range responses {
 		if states[0].Height > earlier.Height {
 			*earlier = states[0]
@@ -167,11 +192,15 @@ func (c *Client) narrowStates(ctx context.Context, address Address, height Heigh
 }
 
 // bindStatesCall returns the call that reads and verifies one node's response for findEnclosingStates.
-func (c *Client) bindStatesCall(address Address, height Height, needsEarlier bool) nodeCall[[2]provedState] {
+func (c *Client) bindStatesCall(address Address, height Height, needsEarlier, prefersSamples bool) nodeCall[[2]provedState] {
 	request := &bulrushv1.GetAccountProofsRequest{Address: address.String(), Height: uint64(height)}
 	return func(ctx context.Context, target *node) (states [2]provedState, _ error) {
 		response, err := callMethod(ctx, target, service.GetAccountProofs, request)
-		for index, message := range []*bulrushv1.AccountProof{response.GetEarlier(), response.GetLater()} {
+		messages := [2]*bulrushv1.AccountProof{response.GetEarlier(), response.GetLater()}
+		if prefersSamples {
+			messages = [2]*bulrushv1.AccountProof{cmp.Or(response.GetEarlierSample(), messages[0]), cmp.Or(response.GetLaterSample(), messages[1])}
+		}
+		for index, message := range messages {
 			if err == nil && (message != nil || index == 1) {
 				states[index], err = c.proveState(ctx, target, address, Height(message.GetCommitHeight()), message.GetProof())
 			}

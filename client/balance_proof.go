@@ -149,7 +149,7 @@ func (c *Client) encloseCutoff(ctx context.Context, address Address, cutoff *pro
 	if cutoff.Height, err = c.FindLastHeight(ctx, cutoff.Time.ToTime()); err != nil {
 		return earlier, later, err
 	}
-	return c.findEnclosingStates(ctx, address, cutoff.Height, true)
+	return c.findNearestStates(ctx, address, cutoff.Height, true)
 }
 
 // EncodeBalanceFile downloads the certificates of a result of ProveBalance or ProveStatement. It returns

@@ -17,7 +17,7 @@ import (
 )
 
 // defaultMaxSegmentLength is the number of entries above which a range is split at a state that an archive can prove.
-const defaultMaxSegmentLength = 1 << 16
+const defaultMaxSegmentLength = 1 << 14
 
 // errVisitStopped ends a stream whose consumer needs no further element.
 var errVisitStopped = errors.New("the consumer of the stream has stopped")
@@ -42,7 +42,7 @@ type HistoryRange struct {
 // it is proved at DefaultThreshold that none before it is omitted, added, reordered or changed. An error is the last element.
 // ErrStale follows the entries up to the latest block that has a proof.
 //
-// The cost is that of the account's entries between the two provable states that enclose the range.
+// The cost is that of the account's entries in the range, and of up to 512 more and one block at each end.
 // Blocks from before the activation of rules version 2 have no entry counts, so each is downloaded.
 func (c *Client) StreamHistory(ctx context.Context, selected HistoryRange) iter.Seq2[HistoryEntry, error] {
 	return func(yield func(HistoryEntry, error) bool) {
@@ -140,7 +140,7 @@ func (r *historyReader) visitRange(ctx context.Context, end *accountproof.Accoun
 	start, err := r.advanceToCountedState(ctx)
 	if err == nil && r.From <= r.To && end == nil {
 		var later provedState
-		_, later, err = r.client.findEnclosingStates(ctx, r.Address, r.To, false)
+		_, later, err = r.client.findNearestStates(ctx, r.Address, r.To, false)
 		end = &later.Account
 	}
 	if err == nil && r.From <= r.To {
@@ -161,7 +161,7 @@ func (r *historyReader) advanceToCountedState(ctx context.Context) (accountproof
 	if err := r.visitUncountedBlocks(ctx); err != nil || r.From > firstHeight || r.From == 1 {
 		return accountproof.Account{Height: r.From - 1}, err
 	}
-	earlier, _, err := r.client.findEnclosingStates(ctx, r.Address, r.From-1, false)
+	earlier, _, err := r.client.findNearestStates(ctx, r.Address, r.From-1, false)
 	if err == nil && earlier.Height < r.minStateHeight {
 		err = fmt.Errorf("the nearest provable state is at height %d, expected at least %d", earlier.Height, r.minStateHeight)
 	} else if err == nil && r.requiresLinks {
@@ -199,7 +199,7 @@ func (r *historyReader) visitSegments(ctx context.Context, earlier, later *accou
 		return nil
 	}
 	if later.EntryCount > earlier.EntryCount+cmp.Or(r.client.histories.maxSegmentLength, defaultMaxSegmentLength) {
-		below, above, err := r.client.findEnclosingStates(ctx, r.Address, earlier.Height+(later.Height-earlier.Height+1)/2, false)
+		below, above, err := r.client.findNearestStates(ctx, r.Address, earlier.Height+(later.Height-earlier.Height+1)/2, false)
 		if err == nil && r.requiresLinks {
 			err = cmp.Or(r.client.linkState(ctx, &below, r.recordProgress), r.client.linkState(ctx, &above, r.recordProgress))
 		}

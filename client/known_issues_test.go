@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -58,15 +57,6 @@ func appendQuietPeriod(ledgers ...*rpctest.Chain) (since, until time.Time) {
 	return since, until
 }
 
-// requireErrorText returns err if it is nil or contains text. Any other error fails the test.
-func requireErrorText(t *testing.T, err error, text string) error {
-	t.Helper()
-	if err != nil && !strings.Contains(err.Error(), text) {
-		t.Fatalf("the error is %v, expected none or one with %q", err, text)
-	}
-	return err
-}
-
 // slowStateBackend responds to the reads of past states after delay.
 type slowStateBackend struct {
 	*rpctest.Chain
@@ -85,32 +75,6 @@ type latestStateBackend struct{ api.Backend }
 
 func (latestStateBackend) ProveEnclosingStates(context.Context, Address, Height) (earlier, later api.AccountProof, _ error) {
 	return earlier, later, api.ErrUnsupported
-}
-
-func TestKnownIssueBusyAccountHasNoStatementOfAShortPeriod(t *testing.T) {
-	expectFailureInVirtualTime(t, "the limit of a statement counts the entries outside its period", func(t *testing.T) error {
-		ledger := buildBusyChain(t)
-		since, until := appendQuietPeriod(ledger)
-		client, _ := startClient(t, ledger, Config{}, nil)
-		_, err := client.ProveStatement(t.Context(), getTestAddress(0), since, until)
-		return requireErrorText(t, err, "shorten the period")
-	})
-}
-
-func TestKnownIssueHistoryOfOneBlockDownloadsTheWholeDay(t *testing.T) {
-	expectFailureInVirtualTime(t, "a history downloads every entry between two provable states", func(t *testing.T) error {
-		const blockCount = 200
-		backend := &countingBackend{Chain: buildChain(t, blockCount)}
-		client, _ := startClient(t, backend.Chain, Config{}, backend)
-		entries, err := collectHistory(t.Context(), client, HistoryRange{Address: getTestAddress(0), From: blockCount / 2, To: blockCount / 2})
-		if err != nil || len(entries) != 1 {
-			t.Fatalf("the history has %d entries with error %v, expected 1", len(entries), err)
-		}
-		if count := backend.entryCount.Load(); count >= blockCount {
-			return fmt.Errorf("a history of 1 entry downloaded %d", count)
-		}
-		return nil
-	})
 }
 
 func TestKnownIssueDepositStreamDownloadsTheDayAgainAfterAnEviction(t *testing.T) {

@@ -79,6 +79,11 @@ func (s *Service) ProveEnclosingStates(_ context.Context, address chain.PublicKe
 	return earlier, later, s.translateLedgerError(err)
 }
 
+// FindStateSamples implements api.DataBackend.
+func (s *Service) FindStateSamples(context.Context, chain.PublicKey, chain.Height) (earlier, later api.AccountProof, _ error) {
+	return earlier, later, nil
+}
+
 func (s *Service) proveNearestStates(states []ledger.ProvableState, address chain.PublicKey, height chain.Height) (_, _ api.AccountProof, err error) {
 	var earlier, later ledger.AccountProof
 	index, isExact := slices.BinarySearchFunc(states, height, func(state ledger.ProvableState, height chain.Height) int { return cmp.Compare(state.Height, height) })

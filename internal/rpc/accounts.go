@@ -103,7 +103,14 @@ func (s *service) GetAccountProofs(
 	if err != nil {
 		return nil, convert.EncodeError(err)
 	}
-	return connect.NewResponse(&bulrushv1.GetAccountProofsResponse{Earlier: convert.EncodeAccountProof(earlier), Later: convert.EncodeAccountProof(later)}), nil
+	earlierSample, laterSample, err := s.backend.FindStateSamples(ctx, address, height)
+	if err != nil {
+		return nil, convert.EncodeError(err)
+	}
+	return connect.NewResponse(&bulrushv1.GetAccountProofsResponse{
+		Earlier: convert.EncodeAccountProof(earlier), Later: convert.EncodeAccountProof(later),
+		EarlierSample: convert.EncodeAccountProof(earlierSample), LaterSample: convert.EncodeAccountProof(laterSample),
+	}), nil
 }
 
 // waitForHeight waits until height is final at threshold. The client may have the height from another node.

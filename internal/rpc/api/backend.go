@@ -58,6 +58,9 @@ type DataBackend interface {
 	// ProveEnclosingStates proves address in the nearest provable states at or below and at or above
 	// height, which must be final. earlier is zero if there is none. Heights above 0 take an archive.
 	ProveEnclosingStates(ctx context.Context, address chain.PublicKey, height chain.Height) (earlier, later AccountProof, err error)
+	// FindStateSamples returns the sampled states of address that enclose height and are nearer
+	// to it than those of ProveEnclosingStates. Each is zero if there is none.
+	FindStateSamples(ctx context.Context, address chain.PublicKey, height chain.Height) (earlier, later AccountProof, err error)
 	// WaitForNewBlocks returns once the node holds every transfer that was final at the call.
 	// A node that cannot show that returns an *UnavailableError.
 	WaitForNewBlocks(ctx context.Context) error

@@ -23,8 +23,8 @@ type provableState struct {
 	// activation is nil until the first block of rules version 2.
 	activation *accountproof.State
 	latest     keptState
-	// kept holds the states of KeepState.
-	kept []keptState
+	// kept holds the states of KeepState, and samples those of KeepSample.
+	kept, samples []keptState
 }
 
 type keptState struct {
@@ -109,6 +109,7 @@ func (c *Chain) Clone() *Chain {
 		clone.accounts[address] = new(*account)
 	}
 	clone.state.table, clone.state.indexes, clone.state.kept = slices.Clone(c.state.table), maps.Clone(c.state.indexes), slices.Clip(c.state.kept)
+	clone.state.samples = slices.Clip(c.state.samples)
 	return clone
 }
 
@@ -117,6 +118,13 @@ func (c *Chain) KeepState() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.state.kept = append(c.state.kept, c.state.latest)
+}
+
+// KeepSample makes the state after the last block a sample of every account.
+func (c *Chain) KeepSample() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.state.samples = append(c.state.samples, c.state.latest)
 }
 
 // GetAccount implements api.Backend.
@@ -162,6 +170,32 @@ func (c *Chain) ProveEnclosingStates(_ context.Context, address chain.PublicKey,
 		if err != nil || kept.height >= height {
 			break
 		}
+	}
+	return earlier, later, err
+}
+
+// FindStateSamples implements api.Backend.
+func (c *Chain) FindStateSamples(_ context.Context, address chain.PublicKey, height chain.Height) (earlier, later api.AccountProof, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	proveIfNearest := func(sample keptState) (api.AccountProof, error) {
+		isBetween := func(kept keptState) bool {
+			return min(sample.height, height) <= kept.height && kept.height <= max(sample.height, height)
+		}
+		if height == 0 || slices.ContainsFunc(c.state.kept, isBetween) {
+			return api.AccountProof{}, nil
+		}
+		return c.proveState(sample, address)
+	}
+	samples := c.state.samples
+	index, isExact := slices.BinarySearchFunc(samples, height, func(sample keptState, height chain.Height) int { return cmp.Compare(sample.height, height) })
+	if index < len(samples) {
+		later, err = proveIfNearest(samples[index])
+	}
+	if isExact {
+		earlier = later
+	} else if index > 0 && err == nil {
+		earlier, err = proveIfNearest(samples[index-1])
 	}
 	return earlier, later, err
 }

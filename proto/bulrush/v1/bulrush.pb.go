@@ -1941,7 +1941,11 @@ type GetAccountProofsResponse struct {
 	// The last provable state at or below the height, if there is one.
 	Earlier *AccountProof `protobuf:"bytes,1,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// The first provable state at or above the height.
-	Later         *AccountProof `protobuf:"bytes,2,opt,name=later,proto3" json:"later,omitempty"`
+	Later *AccountProof `protobuf:"bytes,2,opt,name=later,proto3" json:"later,omitempty"`
+	// An archive samples an account's state once per 512 of its entries. Each of these is set if such a state
+	// is nearer to the height than earlier or later, and can then replace that one.
+	EarlierSample *AccountProof `protobuf:"bytes,3,opt,name=earlier_sample,json=earlierSample,proto3" json:"earlier_sample,omitempty"`
+	LaterSample   *AccountProof `protobuf:"bytes,4,opt,name=later_sample,json=laterSample,proto3" json:"later_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1986,6 +1990,20 @@ func (x *GetAccountProofsResponse) GetEarlier() *AccountProof {
 func (x *GetAccountProofsResponse) GetLater() *AccountProof {
 	if x != nil {
 		return x.Later
+	}
+	return nil
+}
+
+func (x *GetAccountProofsResponse) GetEarlierSample() *AccountProof {
+	if x != nil {
+		return x.EarlierSample
+	}
+	return nil
+}
+
+func (x *GetAccountProofsResponse) GetLaterSample() *AccountProof {
+	if x != nil {
+		return x.LaterSample
 	}
 	return nil
 }
@@ -4294,10 +4312,12 @@ const file_bulrush_v1_bulrush_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"I\n" +
 	"\fAccountProof\x12#\n" +
 	"\rcommit_height\x18\x01 \x01(\x04R\fcommitHeight\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"~\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xfc\x01\n" +
 	"\x18GetAccountProofsResponse\x122\n" +
 	"\aearlier\x18\x01 \x01(\v2\x18.bulrush.v1.AccountProofR\aearlier\x12.\n" +
-	"\x05later\x18\x02 \x01(\v2\x18.bulrush.v1.AccountProofR\x05later\"8\n" +
+	"\x05later\x18\x02 \x01(\v2\x18.bulrush.v1.AccountProofR\x05later\x12?\n" +
+	"\x0eearlier_sample\x18\x03 \x01(\v2\x18.bulrush.v1.AccountProofR\rearlierSample\x12;\n" +
+	"\flater_sample\x18\x04 \x01(\v2\x18.bulrush.v1.AccountProofR\vlaterSample\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\xde\x01\n" +
@@ -4588,82 +4608,84 @@ var file_bulrush_v1_bulrush_proto_depIdxs = []int32{
 	22, // 13: bulrush.v1.FindAccountsResponse.accounts:type_name -> bulrush.v1.GetAccountResponse
 	26, // 14: bulrush.v1.GetAccountProofsResponse.earlier:type_name -> bulrush.v1.AccountProof
 	26, // 15: bulrush.v1.GetAccountProofsResponse.later:type_name -> bulrush.v1.AccountProof
-	28, // 16: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
-	13, // 17: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
-	28, // 18: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
-	28, // 19: bulrush.v1.ReadDepositsRequest.from:type_name -> bulrush.v1.Position
-	13, // 20: bulrush.v1.ReadDepositsResponse.entries:type_name -> bulrush.v1.PositionedEntry
-	28, // 21: bulrush.v1.ReadDepositsResponse.next:type_name -> bulrush.v1.Position
-	12, // 22: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
-	34, // 23: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	33, // 24: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
-	34, // 25: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
-	33, // 26: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
-	14, // 27: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	14, // 28: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	14, // 29: bulrush.v1.StreamCollectedProofsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
-	47, // 30: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
-	50, // 31: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
-	53, // 32: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
-	0,  // 33: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
-	3,  // 34: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
-	1,  // 35: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
-	4,  // 36: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
-	6,  // 37: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
-	6,  // 38: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
-	10, // 39: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
-	15, // 40: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
-	18, // 41: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
-	21, // 42: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
-	23, // 43: bulrush.v1.BulrushService.FindAccounts:input_type -> bulrush.v1.FindAccountsRequest
-	25, // 44: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
-	29, // 45: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
-	31, // 46: bulrush.v1.BulrushService.ReadDeposits:input_type -> bulrush.v1.ReadDepositsRequest
-	35, // 47: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
-	37, // 48: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
-	59, // 49: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
-	39, // 50: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
-	41, // 51: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
-	43, // 52: bulrush.v1.BulrushService.StreamCollectedProofs:input_type -> bulrush.v1.StreamCollectedProofsRequest
-	46, // 53: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
-	49, // 54: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
-	52, // 55: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
-	55, // 56: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
-	61, // 57: bulrush.v1.BulrushService.ListTransitions:input_type -> bulrush.v1.ListTransitionsRequest
-	62, // 58: bulrush.v1.BulrushService.SubmitChange:input_type -> bulrush.v1.SubmitChangeRequest
-	63, // 59: bulrush.v1.BulrushService.ListValidators:input_type -> bulrush.v1.ListValidatorsRequest
-	57, // 60: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
-	2,  // 61: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
-	5,  // 62: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
-	9,  // 63: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
-	9,  // 64: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
-	11, // 65: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
-	16, // 66: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
-	20, // 67: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
-	22, // 68: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
-	24, // 69: bulrush.v1.BulrushService.FindAccounts:output_type -> bulrush.v1.FindAccountsResponse
-	27, // 70: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
-	30, // 71: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
-	32, // 72: bulrush.v1.BulrushService.ReadDeposits:output_type -> bulrush.v1.ReadDepositsResponse
-	36, // 73: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
-	38, // 74: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
-	60, // 75: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
-	40, // 76: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
-	42, // 77: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
-	44, // 78: bulrush.v1.BulrushService.StreamCollectedProofs:output_type -> bulrush.v1.StreamCollectedProofsResponse
-	48, // 79: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
-	51, // 80: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
-	54, // 81: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
-	56, // 82: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
-	64, // 83: bulrush.v1.BulrushService.ListTransitions:output_type -> bulrush.v1.ListTransitionsResponse
-	65, // 84: bulrush.v1.BulrushService.SubmitChange:output_type -> bulrush.v1.SubmitChangeResponse
-	66, // 85: bulrush.v1.BulrushService.ListValidators:output_type -> bulrush.v1.ListValidatorsResponse
-	58, // 86: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
-	61, // [61:87] is the sub-list for method output_type
-	35, // [35:61] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 16: bulrush.v1.GetAccountProofsResponse.earlier_sample:type_name -> bulrush.v1.AccountProof
+	26, // 17: bulrush.v1.GetAccountProofsResponse.later_sample:type_name -> bulrush.v1.AccountProof
+	28, // 18: bulrush.v1.ListAccountTransfersRequest.from:type_name -> bulrush.v1.Position
+	13, // 19: bulrush.v1.ListAccountTransfersResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	28, // 20: bulrush.v1.ListAccountTransfersResponse.next:type_name -> bulrush.v1.Position
+	28, // 21: bulrush.v1.ReadDepositsRequest.from:type_name -> bulrush.v1.Position
+	13, // 22: bulrush.v1.ReadDepositsResponse.entries:type_name -> bulrush.v1.PositionedEntry
+	28, // 23: bulrush.v1.ReadDepositsResponse.next:type_name -> bulrush.v1.Position
+	12, // 24: bulrush.v1.Block.entries:type_name -> bulrush.v1.Entry
+	34, // 25: bulrush.v1.ReadBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	33, // 26: bulrush.v1.ReadBlocksResponse.blocks:type_name -> bulrush.v1.Block
+	34, // 27: bulrush.v1.StreamBlocksRequest.range:type_name -> bulrush.v1.BlockRange
+	33, // 28: bulrush.v1.StreamBlocksResponse.block:type_name -> bulrush.v1.Block
+	14, // 29: bulrush.v1.GetCommitChainResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	14, // 30: bulrush.v1.StreamCommitChainsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	14, // 31: bulrush.v1.StreamCollectedProofsResponse.commit_chain:type_name -> bulrush.v1.CommitChain
+	47, // 32: bulrush.v1.GetStatusResponse.catch_up:type_name -> bulrush.v1.CatchUpProgress
+	50, // 33: bulrush.v1.ListPeersResponse.peers:type_name -> bulrush.v1.Peer
+	53, // 34: bulrush.v1.ListEvidenceResponse.evidence:type_name -> bulrush.v1.Evidence
+	0,  // 35: bulrush.v1.RequestFundsResponse.transfer:type_name -> bulrush.v1.Transfer
+	3,  // 36: bulrush.v1.RequestFundsResponse.result:type_name -> bulrush.v1.Result
+	1,  // 37: bulrush.v1.BulrushService.GetTransferParameters:input_type -> bulrush.v1.GetTransferParametersRequest
+	4,  // 38: bulrush.v1.BulrushService.Submit:input_type -> bulrush.v1.SubmitRequest
+	6,  // 39: bulrush.v1.BulrushService.SubmitStream:input_type -> bulrush.v1.SubmitStreamRequest
+	6,  // 40: bulrush.v1.BulrushService.SubmitBatch:input_type -> bulrush.v1.SubmitStreamRequest
+	10, // 41: bulrush.v1.BulrushService.LookupTransfer:input_type -> bulrush.v1.LookupTransferRequest
+	15, // 42: bulrush.v1.BulrushService.GetProof:input_type -> bulrush.v1.GetProofRequest
+	18, // 43: bulrush.v1.BulrushService.GetExpiryProofs:input_type -> bulrush.v1.GetExpiryProofsRequest
+	21, // 44: bulrush.v1.BulrushService.GetAccount:input_type -> bulrush.v1.GetAccountRequest
+	23, // 45: bulrush.v1.BulrushService.FindAccounts:input_type -> bulrush.v1.FindAccountsRequest
+	25, // 46: bulrush.v1.BulrushService.GetAccountProofs:input_type -> bulrush.v1.GetAccountProofsRequest
+	29, // 47: bulrush.v1.BulrushService.ListAccountTransfers:input_type -> bulrush.v1.ListAccountTransfersRequest
+	31, // 48: bulrush.v1.BulrushService.ReadDeposits:input_type -> bulrush.v1.ReadDepositsRequest
+	35, // 49: bulrush.v1.BulrushService.ReadBlocks:input_type -> bulrush.v1.ReadBlocksRequest
+	37, // 50: bulrush.v1.BulrushService.StreamBlocks:input_type -> bulrush.v1.StreamBlocksRequest
+	59, // 51: bulrush.v1.BulrushService.ReadRecords:input_type -> bulrush.v1.ReadRecordsRequest
+	39, // 52: bulrush.v1.BulrushService.GetCommitChain:input_type -> bulrush.v1.GetCommitChainRequest
+	41, // 53: bulrush.v1.BulrushService.StreamCommitChains:input_type -> bulrush.v1.StreamCommitChainsRequest
+	43, // 54: bulrush.v1.BulrushService.StreamCollectedProofs:input_type -> bulrush.v1.StreamCollectedProofsRequest
+	46, // 55: bulrush.v1.BulrushService.GetStatus:input_type -> bulrush.v1.GetStatusRequest
+	49, // 56: bulrush.v1.BulrushService.ListPeers:input_type -> bulrush.v1.ListPeersRequest
+	52, // 57: bulrush.v1.BulrushService.ListEvidence:input_type -> bulrush.v1.ListEvidenceRequest
+	55, // 58: bulrush.v1.BulrushService.GetGenesis:input_type -> bulrush.v1.GetGenesisRequest
+	61, // 59: bulrush.v1.BulrushService.ListTransitions:input_type -> bulrush.v1.ListTransitionsRequest
+	62, // 60: bulrush.v1.BulrushService.SubmitChange:input_type -> bulrush.v1.SubmitChangeRequest
+	63, // 61: bulrush.v1.BulrushService.ListValidators:input_type -> bulrush.v1.ListValidatorsRequest
+	57, // 62: bulrush.v1.BulrushService.RequestFunds:input_type -> bulrush.v1.RequestFundsRequest
+	2,  // 63: bulrush.v1.BulrushService.GetTransferParameters:output_type -> bulrush.v1.GetTransferParametersResponse
+	5,  // 64: bulrush.v1.BulrushService.Submit:output_type -> bulrush.v1.SubmitResponse
+	9,  // 65: bulrush.v1.BulrushService.SubmitStream:output_type -> bulrush.v1.SubmitStreamResponse
+	9,  // 66: bulrush.v1.BulrushService.SubmitBatch:output_type -> bulrush.v1.SubmitStreamResponse
+	11, // 67: bulrush.v1.BulrushService.LookupTransfer:output_type -> bulrush.v1.LookupTransferResponse
+	16, // 68: bulrush.v1.BulrushService.GetProof:output_type -> bulrush.v1.GetProofResponse
+	20, // 69: bulrush.v1.BulrushService.GetExpiryProofs:output_type -> bulrush.v1.GetExpiryProofsResponse
+	22, // 70: bulrush.v1.BulrushService.GetAccount:output_type -> bulrush.v1.GetAccountResponse
+	24, // 71: bulrush.v1.BulrushService.FindAccounts:output_type -> bulrush.v1.FindAccountsResponse
+	27, // 72: bulrush.v1.BulrushService.GetAccountProofs:output_type -> bulrush.v1.GetAccountProofsResponse
+	30, // 73: bulrush.v1.BulrushService.ListAccountTransfers:output_type -> bulrush.v1.ListAccountTransfersResponse
+	32, // 74: bulrush.v1.BulrushService.ReadDeposits:output_type -> bulrush.v1.ReadDepositsResponse
+	36, // 75: bulrush.v1.BulrushService.ReadBlocks:output_type -> bulrush.v1.ReadBlocksResponse
+	38, // 76: bulrush.v1.BulrushService.StreamBlocks:output_type -> bulrush.v1.StreamBlocksResponse
+	60, // 77: bulrush.v1.BulrushService.ReadRecords:output_type -> bulrush.v1.ReadRecordsResponse
+	40, // 78: bulrush.v1.BulrushService.GetCommitChain:output_type -> bulrush.v1.GetCommitChainResponse
+	42, // 79: bulrush.v1.BulrushService.StreamCommitChains:output_type -> bulrush.v1.StreamCommitChainsResponse
+	44, // 80: bulrush.v1.BulrushService.StreamCollectedProofs:output_type -> bulrush.v1.StreamCollectedProofsResponse
+	48, // 81: bulrush.v1.BulrushService.GetStatus:output_type -> bulrush.v1.GetStatusResponse
+	51, // 82: bulrush.v1.BulrushService.ListPeers:output_type -> bulrush.v1.ListPeersResponse
+	54, // 83: bulrush.v1.BulrushService.ListEvidence:output_type -> bulrush.v1.ListEvidenceResponse
+	56, // 84: bulrush.v1.BulrushService.GetGenesis:output_type -> bulrush.v1.GetGenesisResponse
+	64, // 85: bulrush.v1.BulrushService.ListTransitions:output_type -> bulrush.v1.ListTransitionsResponse
+	65, // 86: bulrush.v1.BulrushService.SubmitChange:output_type -> bulrush.v1.SubmitChangeResponse
+	66, // 87: bulrush.v1.BulrushService.ListValidators:output_type -> bulrush.v1.ListValidatorsResponse
+	58, // 88: bulrush.v1.BulrushService.RequestFunds:output_type -> bulrush.v1.RequestFundsResponse
+	63, // [63:89] is the sub-list for method output_type
+	37, // [37:63] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_bulrush_v1_bulrush_proto_init() }
