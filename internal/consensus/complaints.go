@@ -51,7 +51,8 @@ func (c *Core) judgeTurns(proposal *dag.Unit, rank int, isLate bool) {
 	}
 	poorLeaders := c.leaders[:rank]
 	lacksEntries := c.isUnderfilled(proposal) && !c.dropsAllEntries(proposal.Vote.Parent)
-	if (isLate && rank == 0) || lacksEntries || c.omitsUnits(proposal.Panorama) {
+	// The leaders before a backup decide when each validator sends it its unit and its entries, so it is not at fault for missing ones.
+	if rank == 0 && (isLate || lacksEntries || c.omitsUnits(proposal.Panorama)) {
 		poorLeaders = c.leaders[:rank+1]
 	}
 	for _, leader := range poorLeaders {

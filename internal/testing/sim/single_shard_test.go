@@ -14,18 +14,14 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-func TestKnownIssueSingleShardCausesComplaintsOfAnHonestBackup(t *testing.T) {
+func TestSingleShardCausesNoComplaintsOfAnHonestBackup(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
-	if count := countBackupComplaints(t, 0); count != 0 {
-		t.Fatalf("%d blocks complain of the backup without a shard, expected 0", count)
-	}
-	testutil.ExpectFailure(t, "one shard of a silent leader causes complaints of its honest backup", func() error {
-		if count := countBackupComplaints(t, 5); count != 0 {
-			return fmt.Errorf("%d blocks complain of the backup", count)
+	for _, receiverCount := range []int{0, 5} {
+		if count := countBackupComplaints(t, receiverCount); count != 0 {
+			t.Errorf("%d blocks complain of the backup after a shard to %d validators, expected 0", count, receiverCount)
 		}
-		return nil
-	})
+	}
 }
 
 // countBackupComplaints silences the first leader of one loaded round, apart from one signed shard to receiverCount
