@@ -95,6 +95,12 @@ func (r *Replica) isReceiver(peer chain.ValidatorIndex, key broadcast.Key) bool 
 	return r.isSubscribed(peer) && (!key.IsPart || r.core.IsFollowing(peer))
 }
 
+// allowsPackedGroups excludes the era that activates chain.RulesVersion3. A node that lacks that version
+// stops at its start, but still decodes its shards, and would penalize their relays.
+func allowsPackedGroups(start *chain.EraStart) bool {
+	return start.Rules >= chain.RulesVersion3 && (start.Block == nil || start.Block.Rules >= chain.RulesVersion3)
+}
+
 // broadcastMessage sends encoded to every validator: directly if that is cheap, else through relays.
 func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, redundancy broadcast.Redundancy,
 	nextLeader chain.ValidatorIndex, hasNextLeader bool, isRelayCandidate func(chain.ValidatorIndex) bool) {
@@ -109,7 +115,7 @@ func (r *Replica) broadcastMessage(key broadcast.Key, encoded []byte, redundancy
 	}
 	relays = r.relayScores.RemoveWorst(relays)
 	path := r.distances.path
-	path.HasPackedGroups = r.core.GetDAG().Start.Rules >= chain.RulesVersion3
+	path.HasPackedGroups = allowsPackedGroups(r.core.GetDAG().Start)
 	shape, isCoded := broadcast.ChooseShape(len(encoded), len(peers), len(relays), r.config.UplinkBytesPerSecond, redundancy, path)
 	if !isCoded {
 		for _, peer := range peers {

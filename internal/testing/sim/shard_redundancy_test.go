@@ -101,6 +101,32 @@ func TestShardsHavePackedGroupsOnlyFromRulesVersion3(t *testing.T) {
 	}
 }
 
+// Such a node stops at the start of the era that activates the version, and still decodes the shards of that era.
+func TestShardsHaveNoPackedGroupsInTheEraOfTheActivation(t *testing.T) {
+	t.Parallel()
+	const validatorCount, rate, duration = 20, 8000, 4 * time.Second
+	builder := newScenarioBuilder(1, validatorCount, duration)
+	builder.assignSites([][]int{{}, {70}})
+	builder.Parameters.Rules, builder.Parameters.EraRounds = chain.RulesVersion2, 8
+	// highestVersions is indexed by the rules version of the previous era.
+	var highestVersions [chain.LatestRulesVersion + 1]byte
+	builder.script = func(r *run) {
+		r.dropsMessage = func(sender, _ *node, message []byte) bool {
+			if message[0] != wire.KindShard {
+				return false
+			}
+			if start := sender.getDAG().Start; start.Rules == chain.RulesVersion3 && start.Era == broadcast.ReadEra(message) {
+				highestVersions[start.Block.Rules] = max(highestVersions[start.Block.Rules], message[1])
+			}
+			return false
+		}
+	}
+	result := MeasureLatency(builder.Scenario, rate, duration, Options{})
+	if first, later := highestVersions[chain.RulesVersion2], highestVersions[chain.RulesVersion3]; result.Violation != nil || first != 3 || later != 4 {
+		t.Errorf("violation %v, and shards up to version %d in the first era and %d later, expected 3 and 4", result.Violation, first, later)
+	}
+}
+
 func TestFirstRoundsOfAnEraTakeDatagrams(t *testing.T) {
 	t.Parallel()
 	const validatorCount, duration = 64, time.Second
