@@ -23,5 +23,6 @@ func (offlineConnections) MeasureRoundTrip(transport.PeerID) (time.Duration, boo
 	return 0, false
 }
 func (offlineConnections) GetInitialWindowBytes(transport.PeerID) int      { return 0 }
+func (offlineConnections) GetDatagramLossRate() float64                    { return 0 }
 func (offlineConnections) GetConnectionGeneration(transport.PeerID) uint64 { return 0 }
 func (offlineConnections) GetConnectionKey(transport.PeerID) []byte        { return nil }

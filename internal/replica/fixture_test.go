@@ -54,6 +54,7 @@ func (*testHost) ReplacePeer(transport.PeerID)               {}
 func (*testHost) GetInitialWindowBytes(transport.PeerID) int { return 0 }
 
 func (*testHost) MeasureRoundTrip(transport.PeerID) (time.Duration, bool) { return 0, false }
+func (*testHost) GetDatagramLossRate() float64                            { return 0 }
 func (h *testHost) GetConnectionGeneration(transport.PeerID) uint64       { return h.generation }
 func (*testHost) GetConnectionKey(transport.PeerID) []byte                { return nil }
 

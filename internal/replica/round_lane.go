@@ -20,6 +20,12 @@ const (
 	// minDatagramMargin is the least result of computeQuorumMargin for datagrams. An overload makes some validators
 	// lag, so a higher one would select the more expensive lane and code when the processors are saturated.
 	minDatagramMargin = 1.0 / 24
+	// safeDatagramMargin suffices at any loss rate. A smaller margin must be marginPerLossRate times that rate, because
+	// a validator misses a round if it loses its shards or its unit.
+	safeDatagramMargin = 1.0 / 6
+	marginPerLossRate  = 2
+	// Without a load, few datagrams measure that rate and TCP costs little, so a timeout requires safeDatagramMargin for safeMarginDuration.
+	safeMarginDuration = datagramPause << maxPauseDoublingCount
 	// Until the end of round lastUninformedRound, a validator may hold no bundle of its era, and so cannot compute the margin.
 	lastUninformedRound = 2
 )
@@ -31,11 +37,16 @@ type laneState struct {
 	// failureCount is the number of consecutive trials of datagrams that ended in a timeout.
 	failureCount int
 	pausedUntil  time.Duration
-	// marginEra is one above the era of the last own unit after lastUninformedRound if that had minDatagramMargin, and otherwise 0.
+	// safeMarginUntil is safeMarginDuration after the last timeout that followed an own datagram.
+	safeMarginUntil time.Duration
+	// marginEra is one above the era of the last own unit after lastUninformedRound if that had the margin for datagrams, and otherwise 0.
 	marginEra chain.Era
 }
 
 func (s *laneState) recordTimeout(now time.Duration) {
+	if s.datagramUnitCount > 0 {
+		s.safeMarginUntil = now + safeMarginDuration
+	}
 	switch {
 	case s.datagramUnitCount >= minProvenUnitCount<<(2*min(s.failureCount, maxProofGrowthCount)):
 		s.failureCount = 0
@@ -73,7 +84,12 @@ func (r *Replica) selectRoundLane() transport.Lane {
 // hasDatagramMargin applies the last result of an era to the first rounds of the next.
 func (r *Replica) hasDatagramMargin() bool {
 	isInherited := r.era != 0 && r.lane.marginEra == r.era && r.core.GetRound() <= lastUninformedRound
-	return isInherited || r.computeQuorumMargin() >= minDatagramMargin
+	margin := r.computeQuorumMargin()
+	if isInherited || margin >= safeDatagramMargin {
+		return true
+	}
+	return margin >= max(minDatagramMargin, marginPerLossRate*r.config.Connections.GetDatagramLossRate()) &&
+		(r.now >= r.lane.safeMarginUntil || r.core.IsLoaded())
 }
 
 // computeQuorumMargin returns the fraction of the active weight that a quorum does not need.

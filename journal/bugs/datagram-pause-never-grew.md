@@ -24,7 +24,7 @@ Without loss, `fork-bomb`, `slow-leaders`, `outage` and `burst` have the same co
 
 **Cost.** After a loss has ended, datagrams return up to 12.8 s later. Frequent timeouts of another cause also lengthen the pause.
 
-**What remains.** The loss still costs rounds, which the last release did not pay. These are blocks per 15 s with real processes, on a busy machine:
+**That was not enough.** The loss still cost rounds, which the last release did not pay. These are blocks per 15 s with real processes, on a busy machine:
 
 | build | without loss | three windows with 10% loss |
 | --- | ---: | --- |
@@ -32,5 +32,20 @@ Without loss, `fork-bomb`, `slow-leaders`, `outage` and `burst` have the same co
 | this fix, two runs | 213, 229 | 118, 145, 158 and 130, 170, 180 |
 | the last release | 214 | 219, 220, 206 |
 
-Under a tenth of the datagrams continue. In the simulator they come from validators whose trials succeeded. Counting the gaps in received sequence numbers would show the loss directly, and was not tried.
-`TestKnownIssueSustainedDatagramLossLowersTheBlockRate` (long) is the expected failure.
+Under a tenth of the datagrams continued. In the simulator they came from validators whose trials succeeded.
+
+**Second fix.** Two rules apply while the margin is below a sixth, where the last release always used TCP:
+
+- The margin must be twice the loss rate, which a node measures from the gaps in the sequences of the datagrams that it receives. The rate expires 30 s after the last gap.
+- Without a load, any timeout selects TCP for 12.8 s. All validators see it, so they also try again together. A gap shows only at the pair's next datagram, which takes too many rounds of small blocks.
+
+| simulated rounds of that network | no loss | 10% loss: TCP alone | the first fix | and the loss rate | and the timeout |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 500 transfers/s, 30 s | 620 | 621 | 538 | 547 | 601 |
+| 14,000 transfers/s, 20 s | 247 | 194 | 86 | 170 | not measured alone |
+
+The rate of missing shards would show a loss sooner, but withholding relays raise it too. A timeout under a load cannot select TCP, because bad leaders would then take a fifth of the capacity.
+
+**Tests.** `TestSustainedDatagramLossCostsFewRounds` now requires 95% of the rounds, and `TestMeasuredDatagramLossMovesALoadToTCP` covers the load (both long). `TestGapInTheSequenceRaisesTheLossRate`.
+
+**Cost.** Under a load, detecting a loss takes about 2.5 s of rounds. Hostile validators can skip sequences, and so select TCP while the margin is below a sixth.

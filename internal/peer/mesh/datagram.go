@@ -29,8 +29,10 @@ const (
 
 	// maxPathIdleTime is below the time for which firewalls usually keep a UDP flow with traffic in both directions.
 	maxPathIdleTime = 55 * time.Second
-	// A datagram requests an acknowledgment if an earlier message has lacked one for maxAcknowledgmentDelay. Before that, the
-	// peer's own datagrams usually bring it. The path ends if the response takes longer than acknowledgmentTimeout.
+	// A datagram requests an acknowledgment if an earlier message has lacked one for maxAcknowledgmentDelay, or if
+	// maxUnacknowledgedCount lack one and the first is acknowledgmentTimeout old. Before that, the peer's own
+	// datagrams usually bring it. The path ends if the response takes longer than acknowledgmentTimeout.
+	maxUnacknowledgedCount = 4
 	maxAcknowledgmentDelay = 25 * time.Second
 	acknowledgmentTimeout  = 2 * time.Second
 	// The interval between the probes of an unconfirmed path doubles from minPathProbeInterval.
@@ -48,8 +50,9 @@ type datagramSession struct {
 	sentSequence, acknowledgedSequence, receivedSequence uint64
 	// Datagrams carry messages before confirmedUntil.
 	confirmedUntil time.Duration
-	// requestTime is maxAcknowledgmentDelay after the first message since acknowledgedSequence last grew, or 0 without one.
-	requestTime                  time.Duration
+	// unacknowledgedCount datagrams with messages were sent since acknowledgedSequence last grew, the first at unacknowledgedSince.
+	unacknowledgedCount          int
+	unacknowledgedSince          time.Duration
 	nextProbeTime, probeInterval time.Duration
 }
 
@@ -58,6 +61,8 @@ type datagramContent struct {
 	acknowledgedSequence   uint64
 	requestsAcknowledgment bool
 	messages               [][]byte
+	// followsGap is set if a datagram between the previously received one and this one is missing.
+	followsGap bool
 }
 
 func newDatagramSession(key []byte, isOutbound bool) (*datagramSession, error) {
@@ -95,16 +100,21 @@ func (s *datagramSession) endPath() {
 
 // recordSend reports whether the datagram must request an acknowledgment. The caller holds s.mutex.
 func (s *datagramSession) recordSend(now time.Duration, hasMessages bool) (requestsAcknowledgment bool) {
-	switch {
-	case now >= s.confirmedUntil:
-		return true
-	case s.requestTime == 0 && hasMessages:
-		s.requestTime, s.confirmedUntil = now+maxAcknowledgmentDelay, now+maxPathIdleTime
-	case s.requestTime != 0 && now >= s.requestTime:
-		s.confirmedUntil = min(s.confirmedUntil, now+acknowledgmentTimeout)
+	if now >= s.confirmedUntil {
 		return true
 	}
-	return false
+	if hasMessages {
+		if s.unacknowledgedCount++; s.unacknowledgedCount == 1 {
+			s.unacknowledgedSince, s.confirmedUntil = now, now+maxPathIdleTime
+		}
+	}
+	age := now - s.unacknowledgedSince
+	requestsAcknowledgment = (s.unacknowledgedCount > 0 && age >= maxAcknowledgmentDelay) ||
+		(s.unacknowledgedCount > maxUnacknowledgedCount && age >= acknowledgmentTimeout)
+	if requestsAcknowledgment {
+		s.confirmedUntil = min(s.confirmedUntil, now+acknowledgmentTimeout)
+	}
+	return requestsAcknowledgment
 }
 
 // sealDatagram overwrites buffer with the next datagram. Without messages, that is a probe or an acknowledgment.
@@ -137,12 +147,17 @@ func (s *datagramSession) openDatagram(now time.Duration, datagram []byte) (*dat
 	if err != nil {
 		return nil, fmt.Errorf("%w: datagram %d: %w", errProtocol, sequence, err)
 	}
+	// The first probes can precede the opening of this end's socket.
+	content.followsGap = s.receivedSequence != 0 && sequence > s.receivedSequence+1
 	s.receivedSequence = sequence
 	if content.acknowledgedSequence > s.acknowledgedSequence {
 		s.acknowledgedSequence, s.confirmedUntil = content.acknowledgedSequence, now+maxPathIdleTime
-		s.requestTime, s.nextProbeTime, s.probeInterval = 0, 0, 0
-	} else if s.requestTime == 0 && now < s.confirmedUntil {
+		s.unacknowledgedCount, s.nextProbeTime, s.probeInterval = 0, 0, 0
+	} else if s.unacknowledgedCount == 0 && now < s.confirmedUntil {
 		s.confirmedUntil = now + maxPathIdleTime
+	} else if now >= s.unacknowledgedSince+acknowledgmentTimeout {
+		// This datagram would have acknowledged the message, had that arrived.
+		s.confirmedUntil = 0
 	}
 	return content, nil
 }

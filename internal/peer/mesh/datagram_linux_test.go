@@ -130,6 +130,23 @@ func TestSilenceOfAllPeersEndsAConfirmedPath(t *testing.T) {
 	}
 }
 
+func TestGapInTheSequenceRaisesTheLossRate(t *testing.T) {
+	t.Parallel()
+	meshes := newFixture(t, 2).startValidators(disableProbes)
+	link, socket := confirmDatagramPath(t, meshes[0], meshes[1])
+	testutil.WaitUntil(t, testTimeout, "the probes have ended", func() bool { return getReceivedSequence(meshes[1], 0) == 2 })
+	for _, isLost := range []bool{false, true} {
+		if isLost {
+			socket.sealDatagram(nil, meshes[0].getTime(), nil)
+		}
+		socket.sendDatagram(link, meshes[0].getTime(), [][]byte{{1}})
+		receiveData(t, meshes[1].Live)
+		if rate := meshes[1].GetDatagramLossRate(); (rate > 0) != isLost {
+			t.Errorf("the loss rate is %f with isLost %t", rate, isLost)
+		}
+	}
+}
+
 func TestBlockedDatagramsLoseNoMessage(t *testing.T) {
 	t.Parallel()
 	meshes := newFixture(t, 2).startValidators()

@@ -128,6 +128,7 @@ func (m *Mesh) deliverDatagram(link *connection, socket *datagramSocket, content
 	link.peer.receivedBytes.Add(uint64(size))
 	m.counters.receivedDatagramCount.Add(1)
 	m.outbox.silenceDeadline.Store(int64(now + m.timing.maxDatagramSilence))
+	m.outbox.lossMeter.RecordDatagram(now, content.followsGap)
 	reader := frameReader{mesh: m, link: link}
 	for _, message := range content.messages {
 		reader.deliverMessage(transport.LaneLive, m.Live, incomingMessage{data: message})
@@ -137,6 +138,9 @@ func (m *Mesh) deliverDatagram(link *connection, socket *datagramSocket, content
 	}
 	return true
 }
+
+// GetDatagramLossRate implements transport.Connections.
+func (m *Mesh) GetDatagramLossRate() float64 { return m.outbox.lossMeter.GetRate(m.getTime()) }
 
 // trySendDatagram sends all that is queued for link as one datagram, if that is allowed and fits.
 func (o *outbox) trySendDatagram(link *connection) bool {

@@ -73,7 +73,7 @@ func TestDatagramPathNeedsRecentAcknowledgments(t *testing.T) {
 	}
 	// From now on only the acceptor's datagrams arrive.
 	var probeTimes []time.Duration
-	const endTime = lossTime + maxAcknowledgmentDelay + acknowledgmentTimeout
+	const endTime = lossTime + acknowledgmentTimeout
 	for now := lossTime; now <= endTime+20*time.Second; now += time.Second {
 		dialer.sealDatagram(nil, now, [][]byte{{1}})
 		_, err := dialer.openDatagram(now, acceptor.sealDatagram(nil, now, nil))
@@ -95,6 +95,23 @@ func TestDatagramPathNeedsRecentAcknowledgments(t *testing.T) {
 	}
 	if isConfirmed, _ := dialer.checkPath(time.Hour + maxPathIdleTime); isConfirmed {
 		t.Error("an idle path stays confirmed")
+	}
+}
+
+func TestSilentDatagramPathLosesFewMessages(t *testing.T) {
+	for interval, expectedCount := range map[time.Duration]int{time.Second: 6, 5 * time.Second: 5, 20 * time.Second: 3} {
+		dialer, acceptor := newSessionPair(t)
+		exchangeDatagrams(t, 0, dialer, acceptor)
+		lostCount := 0
+		for now := interval; now < time.Hour; now += interval {
+			if isConfirmed, _ := dialer.checkPath(now); isConfirmed {
+				dialer.sealDatagram(nil, now, [][]byte{{1}})
+				lostCount++
+			}
+		}
+		if lostCount != expectedCount {
+			t.Errorf("with a message every %s, %d were lost, expected %d", interval, lostCount, expectedCount)
+		}
 	}
 }
 

@@ -122,6 +122,7 @@ type outbox struct {
 	// silenceDeadline is timing.maxDatagramSilence after the last datagram from any peer. Every round brings some, so
 	// this reveals a filter for all of them long before each path would time out.
 	silenceDeadline atomic.Int64
+	lossMeter       transport.LossMeter
 
 	mutex     sync.Mutex
 	scheduled queue[*connection]

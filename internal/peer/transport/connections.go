@@ -68,6 +68,8 @@ type Connections interface {
 	MeasureRoundTrip(peer PeerID) (roundTrip time.Duration, isKnown bool)
 	// GetInitialWindowBytes returns the bytes that an idle connection to peer sends without waiting for an acknowledgment, or 0 if that is unknown.
 	GetInitialWindowBytes(peer PeerID) int
+	// GetDatagramLossRate returns the result of a LossMeter for the received datagrams.
+	GetDatagramLossRate() float64
 	// GetConnectionGeneration returns a number that differs between the connections of peer, or 0 without one.
 	GetConnectionGeneration(peer PeerID) uint64
 	// GetConnectionKey returns a secret of the two ends of the connection to peer, or nil. Only one goroutine may call it.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -13,37 +12,28 @@ import (
 func TestSustainedDatagramLossCostsFewRounds(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
-	const lossPercent, minRoundPercent = 10, 78
-	lossFreeCount, _ := countRoundsWithDatagramLoss(t, 0)
-	lossyCount, lostCount := countRoundsWithDatagramLoss(t, lossPercent)
+	const transferRate, duration, lossPercent, minRoundPercent = 500, 30 * time.Second, 10, 95
+	lossFreeCount, _ := countRoundsWithDatagramLoss(t, transferRate, duration, 0)
+	lossyCount, lostCount := countRoundsWithDatagramLoss(t, transferRate, duration, lossPercent)
 	t.Logf("%d rounds with %d lost datagrams, and %d without loss", lossyCount, lostCount, lossFreeCount)
-	if lostCount < 100 || 100*lossyCount < minRoundPercent*lossFreeCount {
-		t.Errorf("expected at least 100 lost datagrams and %d%% of the rounds without loss", minRoundPercent)
+	if lostCount < 20 || 100*lossyCount < minRoundPercent*lossFreeCount {
+		t.Errorf("expected at least 20 lost datagrams and %d%% of the rounds without loss", minRoundPercent)
 	}
 }
 
-// The network is that of TestSustainedDatagramLossCostsFewRounds. Over TCP, it has as many rounds as without loss.
-func TestKnownIssueSustainedDatagramLossLowersTheBlockRate(t *testing.T) {
+// The network is that of TestSustainedDatagramLossCostsFewRounds. Over TCP it has 194 rounds, and 86 if it ignores the loss rate.
+func TestMeasuredDatagramLossMovesALoadToTCP(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
-	const lossPercent, minRoundPercent = 10, 95
-	lossFreeCount, _ := countRoundsWithDatagramLoss(t, 0)
-	lossyCount, lostCount := countRoundsWithDatagramLoss(t, lossPercent)
-	if lostCount == 0 {
-		t.Fatal("no datagram was lost")
+	const transferRate, duration, lossPercent, minRoundCount = 14000, 20 * time.Second, 10, 140
+	if roundCount, lostCount := countRoundsWithDatagramLoss(t, transferRate, duration, lossPercent); lostCount < 100 || roundCount < minRoundCount {
+		t.Errorf("%d rounds with %d lost datagrams, expected at least %d with at least 100", roundCount, lostCount, minRoundCount)
 	}
-	testutil.ExpectFailure(t, "near a bare quorum, trials of datagrams cause timeouts during a sustained loss", func() error {
-		if 100*lossyCount < minRoundPercent*lossFreeCount {
-			return fmt.Errorf("%d rounds with %d lost datagrams, expected %d%% of the %d without loss", lossyCount, lostCount, minRoundPercent, lossFreeCount)
-		}
-		return nil
-	})
 }
 
-// countRoundsWithDatagramLoss runs 45 of 64 validators for 30 s, and drops lossPercent of their datagrams.
-func countRoundsWithDatagramLoss(t *testing.T, lossPercent int) (roundCount, lostCount int) {
+// countRoundsWithDatagramLoss runs 45 of 64 validators for duration, and drops lossPercent of their datagrams.
+func countRoundsWithDatagramLoss(t *testing.T, transferRate int, duration time.Duration, lossPercent int) (roundCount, lostCount int) {
 	t.Helper()
-	const duration = 30 * time.Second
 	builder := newScenarioBuilder(1, 64, duration)
 	builder.assignSites([][]int{{}, {24}, {24, 24}})
 	builder.addFault(FaultPause, 90, -measurementStart/2, time.Hour)
@@ -57,7 +47,7 @@ func countRoundsWithDatagramLoss(t *testing.T, lossPercent int) (roundCount, los
 			return true
 		}
 	}
-	result := MeasureLatency(builder.Scenario, 500, duration, Options{})
+	result := MeasureLatency(builder.Scenario, transferRate, duration, Options{})
 	if result.Violation != nil {
 		t.Fatal(result.Violation)
 	}

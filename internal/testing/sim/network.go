@@ -31,6 +31,8 @@ type link struct {
 	// holds them until it ends or the connection times out; a drop discards them.
 	cutCount, dropCount uint8
 	hasIntercepted      bool
+	// hasLostDatagram is set if the last outgoing datagram was dropped.
+	hasLostDatagram bool
 	// identity is that of the remote process. isStandby is set if this end has not given it the validator connection.
 	identity  transport.Identity
 	isStandby bool
@@ -75,9 +77,12 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	traffic.ByteCount += uint64(len(message))
 	e.chargeSend(receiver.id, len(message))
 	if lane == transport.LaneDatagram {
-		if lane = transport.LaneLive; run.dropsDatagram != nil && run.dropsDatagram(e.node, receiver) {
+		lane = transport.LaneLive
+		followsGap := outgoing.hasLostDatagram
+		if outgoing.hasLostDatagram = run.dropsDatagram != nil && run.dropsDatagram(e.node, receiver); outgoing.hasLostDatagram {
 			return
 		}
+		receiver.lossMeter.RecordDatagram(run.now, followsGap)
 	}
 	// Live messages wait only for live messages; bulk messages wait for both lanes.
 	start := max(e.getCompletionTime()+e.sendDelay, e.uplinkFreeAt[transport.LaneLive], e.uplinkFreeAt[lane])
@@ -101,6 +106,9 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 		outgoing.bulkMessages = append(slices.DeleteFunc(outgoing.bulkMessages, isAcknowledged), sent)
 	}
 }
+
+// GetDatagramLossRate implements transport.Connections.
+func (e endpoint) GetDatagramLossRate() float64 { return e.lossMeter.GetRate(e.run.now) }
 
 func (e endpoint) isQuorumAlone() bool { return e.view.Validators.IsQuorum(e.getWeight()) }
 

@@ -62,6 +62,7 @@ type node struct {
 	connectionTable
 	epochView
 	uplinkFreeAt [2]time.Duration
+	lossMeter    transport.LossMeter
 	// sendDelay is syncDelay during a step that signed, and zero otherwise.
 	sendDelay    time.Duration
 	extraDelay   time.Duration
