@@ -3,12 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/convert"
 	bulrushv1 "github.com/bulrush-network/bulrush/proto/bulrush/v1"
 )
@@ -102,12 +104,21 @@ func (i *Inspector) FetchNetwork(ctx context.Context, chainID *Hash) (*Network, 
 	return nil, fmt.Errorf("%w: the nodes have different chain ids, such as %s and %s", ErrInvalid, networks[0].ChainID, networks[1].ChainID)
 }
 
-// SubmitChange offers an encoded, signed change to up to three nodes. If all that respond refuse it, the error
-// has the reason of one, without a proof. The change takes effect with the transition that contains it.
+// SubmitChange offers an encoded, signed change to up to three nodes. If none accepts it, the error has the reason of one,
+// without a proof. Its text begins with "change refused" only if the change can no longer apply. The change takes effect with the transition that contains it.
 func (i *Inspector) SubmitChange(ctx context.Context, change []byte) error {
-	call := bindMethod(service.SubmitChange, &bulrushv1.SubmitChangeRequest{Change: change}, func(_ context.Context, _ *node, response *bulrushv1.SubmitChangeResponse) (*membership.Refusal, error) {
+	submit := bindMethod(service.SubmitChange, &bulrushv1.SubmitChangeRequest{Change: change}, func(_ context.Context, _ *node, response *bulrushv1.SubmitChangeResponse) (*membership.Refusal, error) {
 		return &membership.Refusal{Cause: membership.Cause(response.GetRefusalCause()), Detail: response.GetRefusalDetail()}, nil
 	})
+	call := func(ctx context.Context, target *node) (*membership.Refusal, error) {
+		refusal, err := submit(ctx, target)
+		if decoded := convert.DecodeError(err); errors.Is(decoded, api.ErrUnsupported) {
+			if temporary := membership.ParseTemporaryRefusal(decoded.Error()); temporary != nil {
+				return temporary, nil
+			}
+		}
+		return refusal, err
+	}
 	refusals, err := collectResponses(ctx, i, queryPolicy{count: confirmationCount}, nil, call)
 	for _, refusal := range refusals {
 		if err = refusal; refusal.Cause == "" {

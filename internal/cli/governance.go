@@ -131,8 +131,11 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 		refusal, isRefused := errors.AsType[*membership.Refusal](submitErr)
 		if epoch := governed.findChange(id); epoch != nil {
 			return errors.Join(i.printChange(file.ChainID, &file.Change, epoch), i.waitForSpends(governed, &file.Change, epoch))
-		} else if isRefused && updateErr == nil && (!wasAccepted || refusal.Cause != membership.CauseNoActiveQuorum) {
+		} else if isRefused && updateErr == nil && refusal.IsFinal() {
 			return submitErr
+		} else if isRefused && updateErr == nil && !wasAccepted {
+			return fmt.Errorf("%w. No node has accepted this submission, but a node that holds the change from another one can apply it until %s",
+				submitErr, membership.FormatSeconds(file.ExpiresAt))
 		} else if err := errors.Join(submitErr, updateErr); err != nil && ctx.Err() == nil {
 			lastErr = err
 		}

@@ -150,7 +150,8 @@ func TestPendingChangeIsNotReportedAsRefused(t *testing.T) {
 		results <- err
 	}()
 	testutil.WaitUntil(t, time.Minute, "the node refuses the repeated change", func() bool { return backend.submitCount.Load() > 1 })
-	f.expectText(false, "(no_active_quorum)", "governance", "submit", change, "--node", url)
+	f.expectText(false, "change does not apply now (no_active_quorum)", "governance", "submit", change, "--node", url)
+	f.expectText(false, "from another one can apply it until", "governance", "submit", change, "--node", url)
 	f.expectText(true, "It began epoch 1.", "governance", "submit", change, "--node", f.url)
 	testutil.RequireNoError(t, <-results)
 }

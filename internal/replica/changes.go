@@ -43,7 +43,8 @@ type pendingChange struct {
 // changePool holds the membership changes that apply in the current epoch and wait for a block: one of
 // the governance keys, which comes first, and one of each operator. Each validator proposes them in its own turn.
 //
-// A refusal must be final. So a node never refuses a change that it holds, and each validator gets those that the others hold.
+// A node never rejects a change that it holds, and each validator gets those that the others hold. One that is cut off may
+// hold others, so only a membership.Refusal whose IsFinal holds excludes a change.
 type changePool struct {
 	pending        []*pendingChange
 	checkedEra     chain.Era

@@ -43,7 +43,9 @@ func (s *service) SubmitChange(ctx context.Context, request *connect.Request[bul
 		submitErr, stepErr := quota.RunBetweenSteps(ctx, func() error { return s.backend.SubmitChange(ctx, change) })
 		err = errors.Join(submitErr, stepErr)
 	}
-	if refusal, found := errors.AsType[*membership.Refusal](err); found {
+	if refusal, found := errors.AsType[*membership.Refusal](err); found && !refusal.IsFinal() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, refusal)
+	} else if found {
 		response.RefusalCause, response.RefusalDetail, err = string(refusal.Cause), refusal.Detail, nil
 	}
 	return connect.NewResponse(response), convert.EncodeError(err)

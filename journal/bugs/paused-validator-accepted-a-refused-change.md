@@ -10,8 +10,7 @@ That covers a delay on the observer's link. A height in place of the time would 
 A second test showed that the deadline alone left the case open for a validator that resumes within the 5 s. The first fix had hidden that, by lengthening its test's pause from 7 s to 9 s.
 A validator now also ignores an observer's change unless it has entered rounds without a stall since the submission. The deadline gives that time, and a message without one counts as 5 s old, which covers pauses under rules version 2 too.
 
-**What remains** (`TestKnownIssueChangeThatACutOffValidatorHoldsIsRefusedByAnother`). A refusal does not cancel a submission at another node. A validator may have accepted that one just before it was cut off, or an observer's copy may be delayed by its link, by a pause shorter than a stall (1.3 s by default), or by a pause before a process's first round.
-Two alternatives were not built. A notice of the refusal can arrive after the change's block, and gives each validator a veto. Delaying the refusal does not help against a holder that is cut off for longer. A final refusal needs a block that records it.
+A submission at another node can still be pending, so this cause is [no longer reported as a refusal](temporary-cause-reported-as-a-refusal.md).
 
 **Cost.** A new optional message kind. A validator whose clock is over 5 s ahead ignores observers' changes, and gets them from the other validators. In a stall, a submission at an observer has no effect, so the client must repeat it, as the command line does.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // submitChange returns the cause of the refusal, or "".
@@ -417,23 +417,21 @@ func TestPausedValidatorIgnoresAChangeWithoutADeadline(t *testing.T) {
 }
 
 // Validator 3 accepts a client's change while it cannot send, so validator 0 does not know of it.
-func TestKnownIssueChangeThatACutOffValidatorHoldsIsRefusedByAnother(t *testing.T) {
+func TestChangeThatACutOffValidatorHoldsGetsNoFinalRefusal(t *testing.T) {
 	t.Parallel()
 	scenario := newGovernedScenario(4)
 	scenario.MinDuration, scenario.Faults = 25*time.Second, []Fault{{Kind: FaultPartition, Nodes: []int{3}, Start: 3 * time.Second, Duration: 7 * time.Second}}
-	var cause membership.Cause
+	var err error
 	scenario.script = func(r *run) {
 		r.runAt(3*time.Second+time.Millisecond, func() { r.nodes[3].submitChange(r.buildRemoval(2)) })
-		r.runAt(9*time.Second, func() { cause = r.nodes[0].submitChange(r.buildRemoval(2)) })
+		r.runAt(9*time.Second, func() { err = r.nodes[0].replica.SubmitChange(r.nodes[0].getLocalTime(), r.buildRemoval(2)) })
 	}
 	result := runChecked(t, scenario)
 	requireFault(t, result, FaultPartition)
-	testutil.ExpectFailure(t, "a change that one validator has accepted and another has refused takes effect", func() error {
-		if cause != "" && result.Epoch != 0 {
-			return fmt.Errorf("the change was refused as %s, and has begun epoch %d", cause, result.Epoch)
-		}
-		return nil
-	})
+	requireEpoch(t, result, 1)
+	if refusal, found := errors.AsType[*membership.Refusal](err); !found || refusal.IsFinal() || strings.Contains(err.Error(), "refused") {
+		t.Errorf("the error is %v, expected one that is no final refusal", err)
+	}
 }
 
 func TestObserverWithASlowClockPassesAChangeOn(t *testing.T) {
