@@ -32,10 +32,18 @@ func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.
 	}, nil
 }
 
+// getOwnThreshold returns the node's threshold. No validator signs after a halt, so it is then at most that of the last block.
+func (s *Service) getOwnThreshold(current *report) chain.Percent {
+	if current.hasLastBlock {
+		return min(s.config.Threshold, current.heights.GetThreshold(current.heights[chain.NetworkThreshold]))
+	}
+	return s.config.Threshold
+}
+
 // waitForOwnThreshold waits for at most briefTimeout until height is final at the node's threshold.
 func (s *Service) waitForOwnThreshold(ctx context.Context, height chain.Height) error {
 	err := waitWithTimeout(ctx, errThresholdNotReached, func(ctx context.Context) error {
-		return s.WaitUntilFinal(api.WithVerifiesProofs(ctx, false), height, s.config.Threshold)
+		return s.WaitUntilFinal(api.WithVerifiesProofs(ctx, false), height, s.getOwnThreshold(s.report.Load()))
 	})
 	switch {
 	case errors.Is(err, membership.ErrThresholdUnreachable):

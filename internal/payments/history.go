@@ -25,7 +25,8 @@ func (s *Service) ListAccountTransfers(ctx context.Context, request api.HistoryR
 	if s.accountIndex == nil {
 		return api.HistoryPage{}, errNoArchive
 	}
-	current, threshold := s.report.Load(), cmp.Or(request.Threshold, s.config.Threshold)
+	current := s.report.Load()
+	threshold := cmp.Or(request.Threshold, s.getOwnThreshold(current))
 	page, err := s.readFinalHistory(ctx, request, current, threshold)
 	if err != nil || page.Next != nil || request.ToHeight != 0 || threshold <= chain.NetworkThreshold {
 		return page, err

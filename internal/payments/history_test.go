@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
@@ -91,6 +92,36 @@ func TestHistoryDoesNotEndBeforeTransfersThatStayBelowTheNodeThreshold(t *testin
 	node.reportFinal(66)
 	if page, err := node.ListAccountTransfers(t.Context(), request); err != nil || len(page.Entries) != 1 || page.Next != nil {
 		t.Errorf("the last page is %+v with error %v, expected 1 entry", page, err)
+	}
+}
+
+func TestHaltedNodeServesItsLastStateBelowItsThreshold(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, true)
+	node.config.Threshold = 50
+	node.appendTransfers(pooltest.NewTransfer(1, 2, 5, 0))
+	node.reportFinal(66)
+	node.appendTransfers(pooltest.NewTransfer(1, 2, 5, 1))
+	node.reportFinal(41)
+	node.OnState(replica.StateHalted)
+	address := pooltest.GetAddress(1)
+	if _, err := node.GetAccount(t.Context(), address); !errors.As(err, new(*api.UnavailableError)) {
+		t.Errorf("a node that has failed returns the error %v, expected an UnavailableError", err)
+	}
+	halted := *node.network
+	halted.IsHalted, halted.FirstHeight, halted.Previous = true, 3, node.network
+	node.config.Network = &halted
+	node.OnState(replica.StateHalted)
+	if account, err := node.GetAccount(t.Context(), address); err != nil || account.Height != 2 {
+		t.Errorf("the account is %+v with error %v, expected that of height 2", account, err)
+	}
+	request := api.HistoryRequest{Address: address, Limit: api.MaxHistoryLimit}
+	if page, err := node.ListAccountTransfers(t.Context(), request); err != nil || len(page.Entries) != 2 || page.Next != nil {
+		t.Errorf("the page is %+v with error %v, expected 2 entries", page, err)
+	}
+	request.Threshold = 50
+	if page, err := node.ListAccountTransfers(t.Context(), request); err != nil || len(page.Entries) != 1 || page.Next == nil {
+		t.Errorf("the page at 50%% is %+v with error %v, expected 1 entry and a next page", page, err)
 	}
 }
 
