@@ -145,7 +145,8 @@ func (r *Replica) enterUncertifiedEra(end *ChainEnd, last *chain.Block) {
 		return
 	}
 	end.Era, end.LeaseEra = end.Era+1, max(end.LeaseEra, findLatestGrantEra(last.NextLeases))
-	if last.IsLastOfEpoch() {
+	// An epoch with the same keys and weights needs the same homes as any other era.
+	if last.IsLastOfEpoch() && (next == r.config.Network || next.Validators.Hash != r.validators.Hash) {
 		end.LeaseEra, end.PreviousWeight, end.PreviousTotalWeight = end.Era, end.Weight, end.TotalWeight
 	}
 	// Before rules version 2, a block has no leases.

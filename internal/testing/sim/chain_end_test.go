@@ -185,3 +185,34 @@ func TestExportOfAnUncertifiedRemovalStatesBothWeights(t *testing.T) {
 		t.Error("no export ended with the uncertified removal")
 	}
 }
+
+// Validator 1 is stopped before the change, and validators 2 and 3 are lost while validator 0 supports it without a certificate.
+func TestExportOfAnUncertifiedParameterChangeCountsASurvivorThatLacksIt(t *testing.T) {
+	t.Parallel()
+	scenario, acceptedCount := newGovernedScenario(4), 0
+	scenario.AddChange(Change{Start: 5 * time.Second, Kind: membership.SetParameter, Name: "era_rounds", Value: 20})
+	scenario.script = func(r *run) {
+		var stopped *genesis.Export
+		r.runAt(4900*time.Millisecond, func() {
+			stopped = r.nodes[1].buildExport()
+			r.addFault(Fault{Kind: FaultKill, Nodes: []int{1}, Duration: 5 * time.Second})
+		})
+		r.runWhen(func() bool {
+			export := r.nodes[0].buildExport()
+			if stopped == nil || export == nil || r.latest.Epoch != 0 || export.Retirement.Era == stopped.Retirement.Era {
+				return r.latest.Epoch != 0
+			}
+			if _, _, err := export.CheckRetiredWeight([]genesis.OwnExport{stopped.GetOwnExport("validator 1")}); err != nil {
+				t.Fatal(err)
+			}
+			if _, _, err := export.CheckRetiredWeight(nil); err == nil {
+				t.Fatal("the export of one validator is accepted, expected an error")
+			}
+			acceptedCount++
+			return false
+		}, func() {})
+	}
+	if requireEpoch(t, runChecked(t, scenario), 1); acceptedCount == 0 {
+		t.Error("no export ended with the uncertified change")
+	}
+}
