@@ -10,3 +10,6 @@
 **Test.** `TestFaultTakesEffectOnAHaltedOrExposedAttacker` runs both seeds. It does not script their situations, so a protocol change can make it miss them.
 
 **Rejected.** Excusing exposed attackers would weaken the check.
+
+Five seeds of the suite `changes` (1195, 2211, 4501, 4919 and 5957) reset or delayed the connections of an equivocator that every peer had blocked. Such a fault now ends without being counted. Each of its links must be blocked, and no target honest.
+`TestFaultOfABlockedEquivocatorEndsUncounted` scripts that.

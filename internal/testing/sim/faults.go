@@ -133,7 +133,8 @@ func (f *activeFault) endFault() {
 	if run.now > f.Start+f.Duration+keepaliveTimeout && !f.hasEffect() {
 		f.closeIdleConnections()
 	}
-	if !f.hasEffect() {
+	hasEffect := f.hasEffect()
+	if !hasEffect && !f.targetsOnlyBlockedLinks() {
 		if run.now > f.Start+f.Duration+maxExtension {
 			run.recordViolation(CheckFaultEffect, "fault %+v took no effect", f.Fault)
 		}
@@ -147,9 +148,22 @@ func (f *activeFault) endFault() {
 		target.downCount--
 		target.startProcess()
 	}
-	run.result.FaultCounts[f.Kind]++
+	if hasEffect {
+		run.result.FaultCounts[f.Kind]++
+	}
 	run.remainingFaults--
 	run.noteTopologyChange()
+}
+
+// targetsOnlyBlockedLinks reports whether a fault of connections has none to affect, because all peers block its targets as
+// equivocators. Such a fault ends, and is not counted. An honest target without connections still fails CheckFaultEffect.
+func (f *activeFault) targetsOnlyBlockedLinks() bool {
+	areAllBlocked := (f.Kind == FaultReset || f.Kind == FaultDelay) && !slices.ContainsFunc(f.targets, (*node).isHonest)
+	f.forEachLink(func(sender, receiver *node) {
+		isBlocked := sender.links[receiver.id].isBlocked || receiver.links[sender.id].isBlocked
+		areAllBlocked = areAllBlocked && (isBlocked || !sender.isRunning() || !receiver.isRunning())
+	})
+	return areAllBlocked
 }
 
 // closeIdleConnections models dropped keepalives, the only traffic of an attacker whose replica has halted.
