@@ -6,7 +6,7 @@
 
 **Fix.** A leader needs [citations that show a live quorum of the new set](../decisions/live-quorum-of-a-change.md). The hold and its three triggers are gone.
 
-**Test.** `TestChangeCountsNoValidatorThatHasFailedBeforeOrInAStall`. Its cases with a pause fail without the fix at every seed. The case of the last active round is too rare to fail there.
+**Test.** `TestChangeCountsNoValidatorThatHasFailedBeforeOrInAStall`. Its cases with a pause fail without the fix at every seed. `TestChangeCountsNoFailedValidatorInItsLastActiveRound` fails with the hold. It cuts validators off where the report restarted them, since their lease requests usually ended the era before that round.
 `TestNewSetFetchesTheLastBlocksFromARemovedValidator` relied on the bug: it submitted a removal while the whole new set was cut off. It now cuts the links at the proposal.
 
 **Cost.** A change applies about four rounds later, and no longer 16 rounds after a stall or a restart.

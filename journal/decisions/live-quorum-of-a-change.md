@@ -26,5 +26,21 @@ The rule holds under every rules version.
 
 **Cost.** No change applies while every round exceeds twice `max_timeout` (8 s by default). With an `idle_round` above 1 s, each idle round expires the challenges, so a pending change causes four prompt rounds after it.
 
-**Limits.** Validators that fail after their response, in the few rounds before the proposal or at any time after it, still count. No rule can exclude that, since they could as well fail just after the change is final.
+**Limits.** Validators that fail after their response, in the few rounds before the proposal or at any time after it, still count.
+
+That showed in 1 of 18 trials with seven real validators, of which three were killed around the first round that allows changes. The change's block was proposed 72 ms after the kill, on the last units of the failed ones. The other four voted for it, and it became final when one returned.
+In a simulated sweep of the failure time in steps of 30 ms, the outcome switches exactly once:
+
+| failure | two of seven fail | three fail, and one returns |
+| --- | --- | --- |
+| before the switch | no change, and the chain continues | the same after the stall |
+| the switch, before the proposal | 3 rounds, or 313 ms | 1 round, or 206 ms |
+| from then on, also after finality | the new set stalls until they return | the same |
+
+So such a failure has the outcome of one that comes at most four rounds later, after the change. `TestFailureDuringAChangeEqualsOneBeforeOrAfterIt` checks that bound, both outcomes and the recovery.
+Another rule can only move the switch. Some unit makes the change irrevocable, and its creator cannot know of a failure within the last network delay.
+
+- Voters could reject the block once they miss the failed validators. But they cannot tell a failure from a partition, and a block with a majority may be final elsewhere.
+- The old set could take a stalled change back. That needs a new protocol in which a third of the new set gives up its epoch, and it would serve failures after finality just as well.
+
 Validity is unchanged, so a hostile leader can still use the 16-round window for a change that its signers have submitted. It can do similar harm by counting as active and then stopping.

@@ -134,3 +134,85 @@ func TestValidatorTakesAnObserversChangeOnlyUntilItsDeadline(t *testing.T) {
 		requireEpoch(t, runChecked(t, scenario), expectedEpoch)
 	}
 }
+
+// failureOutcome describes a run in which validators fail after the submission of a change.
+type failureOutcome struct {
+	// wasApplied refers to the time of the failure. isApplied and state refer to the time just before the last validators return.
+	wasApplied, isApplied bool
+	state                 replica.State
+	// proposalDelay and roundCount lie between the failure and the first proposal of the change.
+	proposalDelay time.Duration
+	roundCount    int
+}
+
+// runFailureDuringChange kills validators 5 and 6 of seven, without which the new set has no quorum, delay after the submission
+// of a removal. If stalls is set, validator 4 fails with them for 2 s. The run requires progress after their return.
+func runFailureDuringChange(t *testing.T, stalls bool, delay time.Duration) (outcome failureOutcome) {
+	const submissionTime, failureDuration = 3 * time.Second, 12 * time.Second
+	scenario, failureTime := newGovernedScenario(7), submissionTime+delay
+	scenario.Parameters.EraRounds, scenario.EraChanges, scenario.MinDuration = 256, 0, failureTime+failureDuration+6*time.Second
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{5, 6}, Start: failureTime, Duration: failureDuration}}
+	if stalls {
+		scenario.Faults = append(scenario.Faults, Fault{Kind: FaultKill, Nodes: []int{4}, Start: failureTime, Duration: 2 * time.Second})
+	}
+	var failureRoundCount, proposalRoundCount int
+	scenario.script = func(r *run) {
+		r.runAt(submissionTime, func() { r.submitAcceptedRemoval(t, 1) })
+		r.runAt(failureTime, func() { failureRoundCount, outcome.wasApplied = r.roundCount, r.latest.Epoch != 0 })
+		r.runWhen(r.hasProposedChange, func() { outcome.proposalDelay, proposalRoundCount = r.now-failureTime, r.roundCount })
+		r.runAt(failureTime+failureDuration-time.Millisecond, func() { outcome.isApplied, outcome.state = r.latest.Epoch != 0, r.nodes[1].getStatus().State })
+	}
+	result := runChecked(t, scenario)
+	requireFault(t, result, FaultKill)
+	requireEpoch(t, result, 1)
+	outcome.roundCount = proposalRoundCount - failureRoundCount
+	return outcome
+}
+
+// A failure either prevents the change, or has the same outcome as one that follows the change, at most a few rounds later.
+func TestFailureDuringAChangeEqualsOneBeforeOrAfterIt(t *testing.T) {
+	t.Parallel()
+	const maxRoundCount, maxProposalDelay = 4, time.Second
+	for _, stalls := range []bool{false, true} {
+		t.Run(fmt.Sprint("stall: ", stalls), func(t *testing.T) {
+			t.Parallel()
+			var earlyCount, concurrentCount int
+			for delay := time.Duration(0); ; delay += 130 * time.Millisecond {
+				outcome := runFailureDuringChange(t, stalls, delay)
+				expectedState := replica.StateVoting
+				if outcome.isApplied {
+					expectedState = replica.StateNoQuorum
+				}
+				if outcome.state != expectedState || (outcome.isApplied && (outcome.roundCount > maxRoundCount || outcome.proposalDelay > maxProposalDelay)) {
+					t.Errorf("the failure after %s gives %+v, expected the state %s, and a change only from a proposal within %d rounds and %s",
+						delay, outcome, expectedState, maxRoundCount, maxProposalDelay)
+				}
+				if outcome.wasApplied {
+					break
+				} else if outcome.isApplied {
+					concurrentCount++
+				} else {
+					earlyCount++
+				}
+			}
+			if earlyCount == 0 || concurrentCount == 0 {
+				t.Errorf("%d failures have prevented the change and %d have not, expected both kinds before its finality", earlyCount, concurrentCount)
+			}
+		})
+	}
+}
+
+// Validators 5 and 6 sign in the stalled round, so the validity rule counts them for exactly 16 further rounds.
+// The others are only cut off, since their requests for new leases would end the era before that.
+func TestChangeCountsNoFailedValidatorInItsLastActiveRound(t *testing.T) {
+	t.Parallel()
+	const returnTime, checkTime = 12 * time.Second, 18 * time.Second
+	for stallTime := 6 * time.Second; stallTime < 6300*time.Millisecond; stallTime += 70 * time.Millisecond {
+		scenario := newGovernedScenario(7)
+		scenario.Faults = []Fault{
+			{Kind: FaultPartition, Nodes: []int{2, 3, 4}, Start: stallTime, Duration: returnTime - stallTime},
+			{Kind: FaultKill, Nodes: []int{5, 6}, Start: 9 * time.Second, Duration: checkTime - 8*time.Second},
+		}
+		requireNoChange(t, scenario, checkTime, func(r *run) { r.runAt(10*time.Second, func() { r.submitAcceptedRemoval(t, 0, 1, 2, 3, 4) }) })
+	}
+}
