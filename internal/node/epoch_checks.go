@@ -9,10 +9,14 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
 // epochCheckInterval is the time between two tests of whether the node has fetched the epochs.
 const epochCheckInterval = 50 * time.Millisecond
+
+// nextKeyInterval is the time between two reads of the next key in a home whose key is retired.
+const nextKeyInterval = 500 * time.Millisecond
 
 // errHasNotServed accompanies a replica.ErrRoleChanged of a node that was never a validator in service, such as a new home.
 var errHasNotServed = errors.New("the node has not served as a validator")
@@ -32,9 +36,39 @@ func (n *node) checkTakeOverKey() error {
 	return nil
 }
 
-// runEpochChecks fails if the options or the configuration name a validator that the chain does not have.
-// A new or outdated home lacks epochs, so the result is final only once the node has fetched them.
+// checkValidatorKey returns an error if the node observes because its home lacks the current key of its validator.
+func (n *node) checkValidatorKey() error {
+	if latest := n.home.Network.GetLatest(); !n.isValidator && membership.GetState(latest).IsRetired(n.home.Key.GetPublicKey()) {
+		return n.home.CheckValidatorKey(latest)
+	}
+	return nil
+}
+
+// runEpochChecks ends an observer with replica.ErrRoleChanged once its key is retired and its home has the next one.
 func (n *node) runEpochChecks(ctx context.Context) error {
+	if err := n.verifyReferences(ctx); err != nil || n.isValidator {
+		return err
+	}
+	for ticks, isReported := time.Tick(nextKeyInterval), false; ; {
+		if latest := n.home.Network.GetLatest(); membership.GetState(latest).IsRetired(n.home.Key.GetPublicKey()) && n.home.HasNextKey(latest) {
+			return replica.ErrRoleChanged
+		}
+		err := n.checkValidatorKey()
+		if err != nil && !isReported {
+			n.logger.Error("the home lacks the key of its validator", "cause", err)
+		}
+		isReported = err != nil
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+	}
+}
+
+// verifyReferences fails if the options or the configuration name a validator that the chain does not have.
+// A new or outdated home lacks epochs, so the result is final only once the node has fetched them.
+func (n *node) verifyReferences(ctx context.Context) error {
 	checkReferences := func() error {
 		return errors.Join(n.checkTakeOverKey(), checkPeerNames(n.home.Network.GetLatest(), &n.home.Config.Peers))
 	}

@@ -242,6 +242,9 @@ func (n *node) listCauses(status *api.NodeStatus, current *snapshot, peers []mes
 	if current.status.Reason != "" {
 		causes = append(causes, current.status.Reason)
 	}
+	if err := n.checkValidatorKey(); err != nil {
+		causes = append(causes, err.Error())
+	}
 	if err := n.payments.CheckOwnThreshold(); err != nil {
 		causes = append(causes, err.Error())
 	}

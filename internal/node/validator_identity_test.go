@@ -15,6 +15,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/crypto/keys"
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -194,7 +196,7 @@ func TestNewHomeRebuildsALaterKeyAndExcludesALaterValidator(t *testing.T) {
 	testutil.WaitUntil(t, testTimeout, "the chain has resumed", func() bool { return g.running[0].Load().GetStatus().FinalizedHeight > height+2 })
 }
 
-func TestKnownIssueHomeThatHasObservedNeedsAnOverrideForItsNextKey(t *testing.T) {
+func TestHomeThatHasObservedResumesAStallWithItsNextKey(t *testing.T) {
 	t.Parallel()
 	g := createGovernedNetwork(t)
 	stopFunctions := g.startValidators()
@@ -212,15 +214,34 @@ func TestKnownIssueHomeThatHasObservedNeedsAnOverrideForItsNextKey(t *testing.T)
 		_, err := getResponseBody(http.DefaultClient, "http://"+rotated.settings.Metrics.ListenAddress+"/metrics", http.StatusOK, `bulrush_signing_role{role="`+role+`"} 1`)
 		return err == nil
 	}
-	testutil.ExpectFailure(t, "a home that has observed between two keys does not vote in a stall", func() (err error) {
-		testutil.WaitUntil(t, testTimeout, "the role is decided", func() bool {
-			if hasRole("needs_override") {
-				err = errors.New("the role is needs_override, although the key has never signed")
-			}
-			return err != nil || hasRole("holder")
-		})
-		return err
+	testutil.WaitUntil(t, testTimeout, "the role is decided", func() bool {
+		if hasRole("needs_override") {
+			t.Fatal("the role is needs_override, although the key has never signed")
+		}
+		return hasRole("holder")
 	})
+}
+
+func TestStandbyWithoutTheNextKeyReportsThatAndTakesItWithoutARestart(t *testing.T) {
+	t.Parallel()
+	g := createGovernedNetwork(t)
+	g.startValidators()
+	rotated, nextKey := g.nodes[1], keys.Generate()
+	rotated.waitForRole(t, "holder", 0)
+	standby := rotated.createSecondHome(t)
+	testutil.RequireNoError(t, standby.settings.Save(filepath.Join(standby.directory, home.ConfigFile)))
+	testutil.RequireNoError(t, replica.DiscardSigningState(storage.OSFS{}, filepath.Join(standby.directory, home.SigningDirectory)))
+	standby.startNode(t)
+	standby.waitForMetricsPage(t, "/metrics", http.StatusOK, `bulrush_signing_role{role="standby"} 1`)
+	testutil.RequireNoError(t, nextKey.Save(filepath.Join(rotated.directory, home.NextKeyFile)))
+	g.applyRotation(nextKey)
+	testutil.WaitUntil(t, testTimeout, "the status names the missing key", func() bool {
+		_, err := getResponseBody(http.DefaultClient, "http://"+standby.settings.API.ListenAddress+"/", http.StatusOK, "validator v1 now has the key "+nextKey.GetPublicKey().String())
+		return err == nil
+	})
+	testutil.RequireNoError(t, nextKey.Save(filepath.Join(standby.directory, home.NextKeyFile)))
+	standby.waitForMetricsPage(t, "/metrics", http.StatusOK, `bulrush_signing_role{role="standby"} 1`)
+	g.waitForRole(1, nextKey, "voting")
 }
 
 // cancelingLog calls cancel at the first line that contains text.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/signing"
 	"github.com/bulrush-network/bulrush/internal/storage"
 	"github.com/bulrush-network/bulrush/internal/storage/wal"
@@ -81,24 +82,24 @@ func (h *loggedHome) replayRecord(kind byte, reader *codec.Reader, era chain.Era
 	return true
 }
 
-// convertAfterRotation returns what home, whose log is of a retired key, becomes for the new key.
-// Only the home that owned the old key's lease and had its units is the first home of the new one.
+// convertAfterRotation returns what home, whose log is of a retired key, becomes for the validator's next key.
+// Only the home that owned the old key's lease and had its units is the first home of that one. It keeps its override while it observes.
 // A log from before the old key's last era cannot show that, because the lease may have moved since.
 // The operator can, by a confirmation that is later than the rotation.
 func (r *Replica) convertAfterRotation(home signing.Home) signing.Home {
-	graph := r.core.GetDAG()
-	index, wasValidator := graph.Validators.FindIndex(r.loggedKey)
-	_, isLastEra := r.config.Network.FindByEra(r.era + 1).Validators.FindIndex(r.config.PublicKey)
+	graph, network := r.core.GetDAG(), r.config.Network
+	isOwner := home.HasOverride
+	if index, wasValidator := graph.Validators.FindIndex(r.loggedKey); wasValidator {
+		isOwner = home.OwnsLease(&graph.Start.Leases[index])
+	}
+	// The home of a key between the logged and the current one has the same claim.
+	isNextKey := r.loggedKey == r.config.PublicKey || (r.isValidator && membership.FindPreviousKey(network, r.self) == r.loggedKey)
+	hasLastEra := membership.GetState(network.FindByEra(r.era + 1)).IsRetired(r.loggedKey)
 	checkpoint := r.config.Epochs.GetCheckpoint()
-	isConfirmed := !home.LacksUnits && checkpoint != nil && home.ConfirmedAt > checkpoint.Block.Time
-	home.ConfirmedAt = 0
-	switch {
-	case isConfirmed:
-		home.SetOverride(0)
-	case wasValidator && (!isLastEra || !home.OwnsLease(&graph.Start.Leases[index])):
-		// An override for an earlier lease would match the wildcard of the new key.
-		home.HasOverride = false
-	case !home.LacksUnits && home.ID != (chain.HomeID{}):
+	isConfirmed := checkpoint != nil && home.ConfirmedAt > checkpoint.Block.Time
+	// An override for an earlier lease would match the wildcard of the new key.
+	home.ConfirmedAt, home.HasOverride = 0, false
+	if !home.LacksUnits && (isConfirmed || (isOwner && hasLastEra && isNextKey)) {
 		home.SetOverride(0)
 	}
 	return home

@@ -210,7 +210,7 @@ func (r *Replica) openLog() error {
 		return fmt.Errorf("open the write-ahead log in %s: %w", r.config.Directory, err)
 	}
 	hasNewKey := r.log != nil && r.loggedKey != r.config.PublicKey
-	if hasNewKey {
+	if hasNewKey || (r.log != nil && membership.GetState(r.config.Network).IsRetired(r.loggedKey)) {
 		home = r.convertAfterRotation(home)
 	}
 	if !r.isValidator {
@@ -333,7 +333,7 @@ func (r *Replica) listIdentityRecords() (records [][]byte, err error) {
 		return [][]byte{encodeHomeRecord(home, r.logIdentity)}, err
 	}
 	if r.observerHome.HasOverride && r.log != nil {
-		// The key may join the set later, and this is its first home.
+		// The key, or the validator's next one, may join the set later, and this is its first home.
 		return [][]byte{encodeHomeRecord(r.observerHome, r.logIdentity)}, err
 	}
 	return [][]byte{r.logIdentity.appendEncoding([]byte{recordObserverIdentity})}, err

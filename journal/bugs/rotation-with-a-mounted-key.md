@@ -8,7 +8,6 @@
 
 **Fix.** The node signs with `next.key` in either case. If the rename fails, it warns at each start that the retired key is still there.
 
-**Still open.** A standby without `next.key` becomes an observer, and a `next.key` that arrives after the change needs a restart.
-A home that has observed in between has lost its home id, so in a stall its new key needs a rebuild: `TestKnownIssueHomeThatHasObservedNeedsAnOverrideForItsNextKey`. No fix was tried.
+A home that lacked `next.key` at the change has [its own entry](home-between-two-keys.md).
 
 **Test.** `TestNextKeyIsUsedIfTheKeyFileCannotBeReplaced`.

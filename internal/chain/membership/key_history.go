@@ -26,3 +26,15 @@ func ListValidatorKeys(latest *chain.Network, key chain.PublicKey) (validatorKey
 	}
 	return slices.Compact(validatorKeys)
 }
+
+// FindPreviousKey returns the last other key that an earlier epoch had under the name of validator in latest, at any address, or the zero key.
+func FindPreviousKey(latest *chain.Network, validator chain.ValidatorIndex) chain.PublicKey {
+	current := &GetState(latest).Members[validator]
+	for network := latest.Previous; network != nil; network = network.Previous {
+		state := GetState(network)
+		if index, found := state.FindMember(current.Name); found && state.Members[index].Key != current.Key {
+			return state.Members[index].Key
+		}
+	}
+	return zeroKey
+}

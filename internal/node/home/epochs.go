@@ -2,6 +2,7 @@ package home
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -25,6 +26,20 @@ func (h *Home) LoadEpochs() (err error) {
 func (h *Home) HasNextKey(network *chain.Network) bool {
 	next, _ := h.loadNextKey(network)
 	return next != nil
+}
+
+// CheckValidatorKey returns an error if the validator that had Key has another key in network, and NextKeyFile does not hold that.
+func (h *Home) CheckValidatorKey(network *chain.Network) error {
+	validatorKeys := membership.ListValidatorKeys(network, h.Key.GetPublicKey())
+	if len(validatorKeys) == 0 || validatorKeys[0] == h.Key.GetPublicKey() {
+		return nil
+	}
+	index, isInSet := network.Validators.FindIndex(validatorKeys[0])
+	if !isInSet || h.HasNextKey(network) {
+		return nil
+	}
+	return fmt.Errorf("validator %s now has the key %s, so this home can neither vote nor take over until %s holds that key, with mode 0600",
+		membership.GetState(network).Members[index].Name, validatorKeys[0], NextKeyFile)
 }
 
 // loadNextKey returns nil if there is no NextKeyFile, or if its key is not in network's set.

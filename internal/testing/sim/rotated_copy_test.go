@@ -84,3 +84,52 @@ func TestOnlyAConfirmationAfterARotationAppliesToTheNewKey(t *testing.T) {
 		}
 	}
 }
+
+// The validator is removed, observes through two restarts, and is added again with a new key.
+func TestHomeThatHasObservedIsTheFirstHomeOfItsNextKeyUnlessItIsACopy(t *testing.T) {
+	t.Parallel()
+	for _, isCopy := range []bool{false, true} {
+		scenario := NewScenario(1, 5)
+		scenario.AddChange(Change{Kind: membership.RemoveValidator, Nodes: []int{0}, Start: 3 * time.Second})
+		scenario.AddChange(Change{Kind: membership.AddValidator, Nodes: []int{0}, Value: 1, Start: 14 * time.Second})
+		scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: 7 * time.Second}, {Kind: FaultPowerLoss, Nodes: []int{0}, Start: 9 * time.Second}}
+		scenario.script = func(r *run) {
+			subject := r.nodes[0]
+			oldSigner := subject.signer
+			r.runAt(11*time.Second, func() {
+				if subject.isValidator() {
+					t.Error("the node is still a validator")
+				} else if isCopy {
+					subject.restoreDisk(subject.disk.CopyFiles())
+				}
+			})
+			r.runWhen(func() bool { return subject.isRunning() && subject.signer != oldSigner }, func() {
+				if subject.replica.OwnsLease() == isCopy {
+					t.Errorf("isCopy %t: the home owns the lease of the new key: %t", isCopy, subject.replica.OwnsLease())
+				}
+			})
+		}
+		requireEpoch(t, runChecked(t, scenario), 2)
+	}
+}
+
+// The home has observed since its removal, and is stopped while its validator returns with one key and rotates that.
+func TestHomeThatMissedAKeyOfItsValidatorIsNoFirstHome(t *testing.T) {
+	t.Parallel()
+	scenario := NewScenario(1, 6)
+	scenario.AddChange(Change{Kind: membership.RemoveValidator, Nodes: []int{0}, Start: 3 * time.Second})
+	scenario.AddChange(Change{Kind: membership.AddValidator, Nodes: []int{0}, Value: 1, Start: 9 * time.Second})
+	scenario.AddChange(Change{Kind: membership.RotateKey, Nodes: []int{0}})
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: 8 * time.Second, Duration: 12 * time.Second}}
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		r.runWhen(func() bool {
+			return subject.isRunning() && len(subject.signers) == 3 && subject.signer == subject.signers[2]
+		}, func() {
+			if subject.replica.OwnsLease() {
+				t.Error("the home owns the lease of the new key")
+			}
+		})
+	}
+	requireEpoch(t, runChecked(t, scenario), 3)
+}
