@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,9 +26,19 @@ const (
 	// pageDelayPerAddress of a busy network's blocks, so pages are at least that far apart.
 	maxCountedAddresses = 100
 	pageDelayPerAddress = 10 * time.Millisecond
-	// If no archive proves a state within archiveTimeout, a stream filters fallbackBlockCount blocks before it tries again.
-	archiveTimeout     = 5 * time.Second
+	// archiveTimeout limits the wait for a proved state. A stream lags if its last page ends with an older block than that.
+	archiveTimeout = 5 * time.Second
+	// After a failure of the histories, a stream filters fallbackBlockCount blocks before it tries them again.
 	fallbackBlockCount = 1024
+	// The histories of a lagging stream must cover minCatchUpLength blocks, which doubles while they have few entries.
+	// A page with over maxPageEntryCount entries fails, since the blocks are then quicker and need less memory.
+	minCatchUpLength  = 1024
+	maxPageEntryCount = 1 << 16
+)
+
+var (
+	errPageTooLong   = fmt.Errorf("the histories have over %d entries", maxPageEntryCount)
+	errFallbackEnded = errors.New("the stream tries the histories again")
 )
 
 // DepositRange selects the applied transfers from other accounts to a set of addresses.
@@ -53,7 +64,7 @@ type DepositPage struct {
 }
 
 // StreamDeposits yields each deposit once, in order, with a proof that none is omitted. It retries as StreamBlocks does.
-// For up to 100 addresses and with an archive, it downloads only their entries and states. Otherwise it filters every block.
+// For up to 100 addresses and with an archive, it downloads only their entries and states. Otherwise, and while those are slow, it filters every block.
 func (c *Client) StreamDeposits(ctx context.Context, selected DepositRange) iter.Seq2[DepositPage, error] {
 	return func(yield func(DepositPage, error) bool) {
 		threshold, err := resolveThreshold(selected.Threshold)
@@ -61,17 +72,18 @@ func (c *Client) StreamDeposits(ctx context.Context, selected DepositRange) iter
 			err = fmt.Errorf("the range has %d addresses, expected 1 to %d", count, api.MaxDepositAddresses)
 		}
 		err = cmp.Or(err, c.checkStoredPosition(selected.From))
-		reader := &depositReader{Client: c, threshold: threshold, isSelected: map[Address]bool{}, next: selected.From, yield: yield}
+		reader := &depositReader{Client: c, threshold: threshold, isSelected: map[Address]bool{}, next: selected.From, catchUpLength: minCatchUpLength, yield: yield}
 		for _, address := range selected.Addresses {
 			reader.addresses, reader.isSelected[address] = append(reader.addresses, address), true
 		}
 		for reader.next.Height = max(reader.next.Height, 1); err == nil; {
-			if selected.SkipCompleteness {
+			switch {
+			case selected.SkipCompleteness:
 				err = reader.readSelection(ctx)
-			} else if entries, end, historyErr := reader.readHistories(ctx); historyErr == nil {
-				err = reader.yieldPage(entries, Position{Height: end + 1})
-			} else {
-				err = reader.readBlocks(ctx)
+			case len(reader.addresses) > maxCountedAddresses:
+				err = reader.readBlocks(ctx, func() bool { return true })
+			default:
+				err = reader.readHistoriesOrBlocks(ctx)
 			}
 		}
 		if !errors.Is(err, errVisitStopped) {
@@ -86,9 +98,12 @@ type depositReader struct {
 	isSelected map[Address]bool
 	threshold  Percent
 	next       Position
-	// isCurrent is set while the last page is that of the histories up to a recent block.
-	isCurrent bool
-	yield     func(DepositPage, error) bool
+	// usesHistories is set if the last page is that of the histories, and isLagging if it ends with an old block.
+	usesHistories, isLagging bool
+	catchUpLength            Height
+	// finalHeight is the result of the last GetFinalHeight. Only readHistories uses it.
+	finalHeight Height
+	yield       func(DepositPage, error) bool
 }
 
 // yieldPage yields the deposits among entries, which include all from r.next up to next, some perhaps twice.
@@ -102,49 +117,138 @@ func (r *depositReader) yieldPage(entries []api.HistoryEntry, next Position) err
 	return nil
 }
 
-// readHistories returns the entries of all addresses up to the next state that an archive can prove, and its height.
-func (r *depositReader) readHistories(ctx context.Context) ([]api.HistoryEntry, Height, error) {
-	if len(r.addresses) > maxCountedAddresses {
-		return nil, 0, ErrUnsupported
-	}
-	if r.isCurrent && waitForDuration(ctx, time.Duration(len(r.addresses))*pageDelayPerAddress) == nil {
+// countedPage has the entries of all addresses up to the block of end, unless err is set.
+type countedPage struct {
+	entries []api.HistoryEntry
+	end     chain.Commit
+	err     error
+}
+
+// readHistoriesOrBlocks yields the next page of the histories. If they are late or fail, it also yields the pages of the
+// blocks, and then that of the histories only if it is still ahead. So neither source can hold back the other.
+func (r *depositReader) readHistoriesOrBlocks(ctx context.Context) error {
+	pageDelay := time.Duration(len(r.addresses)) * pageDelayPerAddress
+	hedgeDelay, length := depositWaitTime+3*pageDelay, Height(1)
+	if r.isLagging {
+		if length = r.catchUpLength; !r.usesHistories {
+			hedgeDelay = 0
+		}
+	} else if r.usesHistories && waitForDuration(ctx, pageDelay) == nil {
 		waitContext, cancel := context.WithTimeout(ctx, 2*depositWaitTime)
 		_, _ = r.requestSelection(waitContext, r.nodes.selectQueryNode(true, nil), false) // It only waits for a deposit, so it needs no check.
 		cancel()
 	}
+	historyContext, cancelHistories := context.WithCancel(ctx)
+	blockContext, cancelBlocks := context.WithCancel(ctx)
+	var page countedPage
+	var nextHeight atomic.Uint64
+	first, done := r.next.Height, make(chan struct{})
+	nextHeight.Store(uint64(first))
+	go func() {
+		defer close(done)
+		if page = r.readHistories(historyContext, first, length); page.err == nil && page.end.Height >= Height(nextHeight.Load()) {
+			cancelBlocks()
+		}
+	}()
+	defer func() {
+		cancelHistories()
+		cancelBlocks()
+		<-done
+	}()
+	select {
+	case <-done:
+	case <-time.After(hedgeDelay):
+	}
+	var blockErr error
+	if blockContext.Err() == nil {
+		blockErr = r.readBlocks(blockContext, func() bool {
+			nextHeight.Store(uint64(r.next.Height))
+			select {
+			case <-done:
+				return r.next.Height < first+fallbackBlockCount
+			default:
+				return r.next.Height < first+length+fallbackBlockCount
+			}
+		})
+		if blockErr == nil || errors.Is(blockErr, errVisitStopped) {
+			cancelHistories()
+		}
+	}
+	<-done
+	if errors.Is(page.err, errPageTooLong) {
+		r.catchUpLength = minCatchUpLength
+	} else if length > 1 && first+length <= r.finalHeight && len(page.entries) < maxPageEntryCount/2 {
+		r.catchUpLength *= 2
+	}
+	switch {
+	case errors.Is(blockErr, errVisitStopped):
+		return blockErr
+	case page.err == nil && page.end.Height >= r.next.Height:
+		r.usesHistories, r.isLagging = true, time.Since(page.end.Time.ToTime()) > archiveTimeout
+		return r.yieldPage(page.entries, Position{Height: page.end.Height + 1})
+	case blockContext.Err() != nil:
+		return context.Cause(ctx)
+	default:
+		return blockErr
+	}
+}
+
+// readHistories returns the entries from height first on. They cover at least length blocks,
+// or reach the final height, so that an archive cannot hold back the stream with short pages.
+func (r *depositReader) readHistories(ctx context.Context, first, length Height) countedPage {
+	if length > 1 && r.finalHeight < first {
+		heightContext, cancel := context.WithTimeout(ctx, archiveTimeout)
+		r.finalHeight, _ = r.GetFinalHeight(heightContext, r.threshold) // Without it, the page ends at the next state.
+		cancel()
+	}
 	stateContext, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	_, end, err := r.findEnclosingStates(stateContext, r.addresses[0], r.next.Height, false)
-	if err == nil {
-		_, err = r.proveCommit(stateContext, end.Height, r.threshold, nil)
+	_, later, err := r.findEnclosingStates(stateContext, r.addresses[0], max(first, min(first+length-1, r.finalHeight)), false)
+	if err != nil || later.IsActivation {
+		return countedPage{err: cmp.Or(err, ErrUnsupported)} // The blocks before the activation have no counts.
 	}
-	if r.isCurrent = err == nil && time.Since(end.Time.ToTime()) < archiveTimeout; err != nil || end.IsActivation {
-		return nil, 0, cmp.Or(err, ErrUnsupported) // The blocks before the activation have no counts.
+	proved, err := r.proveCommit(stateContext, min(later.Height, first+max(length, minCatchUpLength)-1), r.threshold, nil)
+	if err != nil {
+		return countedPage{err: err}
 	}
-	// With leaked keys, a false count or entry in their epoch could hide a later deposit. The caller then filters blocks.
-	minStateHeight := r.findMinStateHeight(r.next.Height)
+	end := proved.commit
+	// With leaked keys, a false count or entry in their epoch could hide a later deposit.
+	minStateHeight := r.findMinStateHeight(first)
 	histories := make([][]api.HistoryEntry, len(r.addresses))
+	var entryCount atomic.Int64
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxOpenProofGroupCount)
 	for index, address := range r.addresses {
 		reads.Go(func() error {
-			_, err := r.visitHistory(ctx, HistoryRange{Address: address, From: r.next.Height, To: end.Height}, minStateHeight, func(entry *api.HistoryEntry) bool {
+			_, err := r.visitHistory(ctx, HistoryRange{Address: address, From: first, To: end.Height}, minStateHeight, func(entry *api.HistoryEntry) bool {
 				histories[index] = append(histories[index], *entry)
-				return true
+				return entryCount.Add(1) <= maxPageEntryCount
 			})
+			if errors.Is(err, errVisitStopped) {
+				return errPageTooLong
+			}
 			return err
 		})
 	}
 	err = reads.Wait()
-	return slices.Concat(histories...), end.Height, err
+	return countedPage{slices.Concat(histories...), end, err}
 }
 
-func (r *depositReader) readBlocks(ctx context.Context) error {
+// readBlocks yields the deposits of each page of blocks, until shouldContinue returns false after one.
+func (r *depositReader) readBlocks(ctx context.Context, shouldContinue func() bool) error {
 	isDeposit := func(entry *api.Entry) bool { return proof.IsDeposit(entry, r.isSelected) }
-	query := blockQuery{BlockRange{From: r.next.Height, To: r.next.Height + fallbackBlockCount, Threshold: r.threshold, WithTransfers: true}, isDeposit}
-	return r.visitPages(ctx, query, func(page []*api.Block) error {
-		return r.yieldPage(selectEntries(page, isDeposit), Position{Height: page[len(page)-1].Commit.Height + 1})
+	err := r.visitPages(ctx, blockQuery{BlockRange{From: r.next.Height, Threshold: r.threshold, WithTransfers: true}, isDeposit}, func(page []*api.Block) error {
+		last := &page[len(page)-1].Commit
+		r.usesHistories, r.isLagging = false, time.Since(last.Time.ToTime()) > archiveTimeout
+		if err := r.yieldPage(selectEntries(page, isDeposit), Position{Height: last.Height + 1}); err != nil || shouldContinue() {
+			return err
+		}
+		return errFallbackEnded
 	})
+	if errors.Is(err, errFallbackEnded) {
+		return nil
+	}
+	return err
 }
 
 func (r *depositReader) requestSelection(ctx context.Context, target *node, withPath bool) (*bulrushv1.ReadDepositsResponse, error) {

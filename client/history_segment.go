@@ -192,7 +192,7 @@ type historyCache struct {
 	// maxSegmentLength, unless it is 0, replaces defaultMaxSegmentLength. Only tests set it.
 	maxSegmentLength uint64
 	byAddress        sync.Map
-	// addedSize counts the entries since the cache was last cleared, and each segment as one more.
+	// addedSize counts the entries since the last eviction, and each segment as one more.
 	addedSize atomic.Int64
 }
 
@@ -207,8 +207,20 @@ func (c *historyCache) findSegment(address Address, height Height) *historySegme
 
 func (c *historyCache) addSegment(address Address, segment *historySegment) {
 	if size := int64(len(segment.entries) + 1); c.addedSize.Add(size) > maxCachedEntryCount {
-		c.byAddress.Clear()
-		c.addedSize.Store(size)
+		c.addedSize.Store(size + c.evictEntries())
 	}
 	c.byAddress.Store(address, segment)
+}
+
+// evictEntries keeps only the last states, from which a stream counts its next page, and returns their number.
+func (c *historyCache) evictEntries() (keptCount int64) {
+	for address, value := range c.byAddress.Range {
+		if segment := value.(*historySegment); keptCount < maxCachedEntryCount/16 {
+			c.byAddress.CompareAndSwap(address, value, &historySegment{earlierHeight: segment.earlierHeight, firstHeight: segment.end.Height + 1, end: segment.end, isLinked: segment.isLinked})
+			keptCount++
+		} else {
+			c.byAddress.Delete(address)
+		}
+	}
+	return keptCount
 }

@@ -1,18 +1,15 @@
 package client
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
-	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -55,81 +52,6 @@ func appendQuietPeriod(ledgers ...*rpctest.Chain) (since, until time.Time) {
 		}
 	}
 	return since, until
-}
-
-// slowStateBackend responds to the reads of past states after delay.
-type slowStateBackend struct {
-	*rpctest.Chain
-	delay time.Duration
-}
-
-func (b slowStateBackend) ProveEnclosingStates(ctx context.Context, address Address, height Height) (earlier, later api.AccountProof, err error) {
-	if err := waitForDuration(ctx, b.delay); err != nil {
-		return earlier, later, err
-	}
-	return b.Chain.ProveEnclosingStates(ctx, address, height)
-}
-
-// latestStateBackend proves no past state, like a validator.
-type latestStateBackend struct{ api.Backend }
-
-func (latestStateBackend) ProveEnclosingStates(context.Context, Address, Height) (earlier, later api.AccountProof, _ error) {
-	return earlier, later, api.ErrUnsupported
-}
-
-func TestKnownIssueDepositStreamDownloadsTheDayAgainAfterAnEviction(t *testing.T) {
-	expectFailureInVirtualTime(t, "a page evicts the states from which the next page counts", func(t *testing.T) error {
-		backend := &countingBackend{Chain: buildChain(t, 100)}
-		client, _ := startClient(t, backend.Chain, Config{}, backend)
-		nextPage, stop := iter.Pull2(client.StreamDeposits(t.Context(), DepositRange{Addresses: []Address{getTestAddress(0), getTestAddress(2)}}))
-		defer stop()
-		// Each block has one entry of each address.
-		countEntriesOfNextPage := func() int64 {
-			extendChain(backend.Chain, 1)
-			backend.entryCount.Store(0)
-			_, err, _ := nextPage()
-			expectNoError(t, err)
-			return backend.entryCount.Load()
-		}
-		countEntriesOfNextPage()
-		if count := countEntriesOfNextPage(); count != 2 {
-			t.Fatalf("a page of one block downloaded %d entries before the eviction, expected 2", count)
-		}
-		// This is the count after a long stream. It leaves space for one more segment of one entry.
-		client.histories.addedSize.Store(maxCachedEntryCount - 2)
-		if count := countEntriesOfNextPage() + countEntriesOfNextPage(); count > 4 {
-			return fmt.Errorf("two pages of one block downloaded %d entries, expected 4", count)
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueSlowArchiveThrottlesADepositStream(t *testing.T) {
-	expectFailureInVirtualTime(t, "a stream that advances by one height per response never filters the validators' blocks", func(t *testing.T) error {
-		const blockCount = 80
-		ledger := rpctest.NewChain(t, "test")
-		for range blockCount {
-			extendChain(ledger, 1)
-			ledger.KeepState()
-		}
-		validator := latestStateBackend{validatorBackend{slowReadBackend{ledger, 0}}}
-		readDeposits := func(backends ...api.Backend) error {
-			client, _ := startClient(t, ledger, Config{}, backends...)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			depositCount := 0
-			for page, err := range client.StreamDeposits(ctx, DepositRange{Addresses: []Address{getTestAddress(1)}}) {
-				if depositCount += len(page.Deposits); depositCount == blockCount {
-					return nil
-				} else if ctx.Err() == nil {
-					expectNoError(t, err)
-				}
-			}
-			return fmt.Errorf("the stream yielded %d of %d deposits in one minute", depositCount, blockCount)
-		}
-		expectNoError(t, readDeposits(validator, validator))
-		return readDeposits(validator, validator, slowStateBackend{ledger, archiveTimeout / 2})
-	})
 }
 
 func TestKnownIssueProofFileHoldsTheTransitionsBeforeItsAnchor(t *testing.T) {

@@ -5,6 +5,7 @@ import { formatAddress, parseAddress } from "./address.js";
 import type { ChainReader } from "./chain.js";
 import { bytesToHex, decodeBytes, parseInteger, requireCondition } from "./encoding.js";
 import { comparePositions, decodeInclusion, type History, HistoryReader, type Position } from "./history.js";
+import { LatestStateReader } from "./latest.js";
 import { type ApiNode, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
 import { selectTransfers } from "./proof/block.js";
 import { readCommit } from "./proof/certificate.js";
@@ -21,8 +22,16 @@ const PAGE_DELAY_PER_ADDRESS_MS = 10;
 const CONCURRENT_HISTORY_COUNT = 4;
 /** The number of blocks that a stream filters after a failure of the archives, before it tries them again. */
 const FALLBACK_BLOCK_COUNT = 1024;
-/** A stream whose page ends with an older block does not wait for the next deposit. */
+/** A stream lags if its last page ends with an older block. */
 const MAX_LAG_MS = 5000;
+/** The histories of a lagging stream must cover this many blocks, which doubles while they have few entries. */
+const MIN_CATCH_UP_LENGTH = 1024;
+/** A page with more entries fails, since the blocks are then quicker and need less memory. */
+const MAX_PAGE_ENTRY_COUNT = 2 ** 16;
+const FINAL_HEIGHT_TIMEOUT_MS = 5000;
+/** A stream whose blocks are older than this tries another node that often, because its own may be throttling it. */
+const SOURCE_REVIEW_INTERVAL_MS = 2000;
+const LAGGING_HEDGE_DELAY_MS = 1000;
 
 export interface DepositOptions {
   /** 1 to 10,000 Bech32m addresses. */
@@ -50,8 +59,26 @@ export interface DepositPage {
   readonly next: Position;
 }
 
-function isPruned(error: unknown): boolean {
-  return error instanceof ConnectError && error.code === Code.OutOfRange;
+interface BlockPage extends DepositPage {
+  /** The time of the last block. */
+  readonly timeMs: number;
+}
+
+/** The running query for the histories from firstHeight on. */
+interface HistoryAttempt {
+  readonly firstHeight: number;
+  readonly length: number;
+  readonly controller: AbortController;
+  /** Resolves without a value after a failure. The blocks prove the same, and their query reports why no node serves the stream. */
+  readonly histories: Promise<History[] | undefined>;
+}
+
+function linkSignal(controller: AbortController, signal?: AbortSignal): AbortSignal {
+  return signal ? AbortSignal.any([signal, controller.signal]) : controller.signal;
+}
+
+function isPrunedEverywhere(error: unknown): boolean {
+  return error instanceof AggregateError && error.errors.every((cause) => cause instanceof ConnectError && cause.code === Code.OutOfRange);
 }
 
 export class DepositReader {
@@ -61,8 +88,14 @@ export class DepositReader {
   /** One per public key, while the last page is that of the histories. */
   #histories: History[] = [];
   #fallbackEndHeight = 0;
-  /** The node that has served the last page is called first. */
-  #source?: ApiNode;
+  #attempt?: HistoryAttempt;
+  #catchUpLength = MIN_CATCH_UP_LENGTH;
+  #finalHeight = 0;
+  /** The time of the last page's last block. */
+  #pageTimeMs = Infinity;
+  #reviewedAtMs = performance.now();
+  /** The node that has given the last response of a kind is called first. */
+  readonly #sources: { histories?: ApiNode; pages?: ApiNode } = {};
 
   constructor(private readonly chain: ChainReader, private readonly thresholdPercent: number, private readonly options: DepositOptions) {
     const count = options.addresses.length;
@@ -79,18 +112,22 @@ export class DepositReader {
     requireCondition((from.chainId ?? chainId) === chainId, `from.chainId is ${String(from.chainId)}, expected ${chainId}; read that chain to its end, and this one without from`);
     requireCondition(from.chainId === chainId || !this.chain.network.predecessorChainId || comparePositions(next, { height: 1, index: 0 }) === 0,
       `from has no chainId, so it may be of the exported chain; if so, omit from, and otherwise set its chainId to ${chainId}`);
-    for (;;) {
-      const page = await this.#readPage(next).catch((error: unknown) => {
-        if (signal?.aborted || (error instanceof AggregateError && error.errors.every(isPruned))) throw error;
-        onRetry?.(error);
-      });
-      if (page) {
-        const deposits = this.#selectDeposits(page, next);
-        next = page.next;
-        yield { deposits, next: { ...next, chainId } };
-      } else {
-        await waitForDuration(RETRY_DELAY_MS, signal);
+    try {
+      for (;;) {
+        const page = await this.#readPage(next).catch((error: unknown) => {
+          if (signal?.aborted || isPrunedEverywhere(error)) throw error;
+          onRetry?.(error);
+        });
+        if (page) {
+          const deposits = this.#selectDeposits(page, next);
+          next = page.next;
+          yield { deposits, next: { ...next, chainId } };
+        } else {
+          await waitForDuration(RETRY_DELAY_MS, signal);
+        }
       }
+    } finally {
+      this.#attempt?.controller.abort();
     }
   }
 
@@ -102,55 +139,117 @@ export class DepositReader {
       .sort(comparePositions).filter((deposit, index, sorted) => deposit.id !== sorted[index - 1]?.id);
   }
 
+  /** Returns the page of the histories, or that of the blocks if those are late or fail. So neither source can hold back the other. */
   async #readPage(from: Position): Promise<DepositPage> {
-    if (this.options.skipCompleteness) return this.#queryNodes((node, signal) => this.#readSelection(node, from, signal));
-    if (this.#publicKeys.length <= MAX_COUNTED_ADDRESS_COUNT && from.height > this.#fallbackEndHeight) {
-      try {
-        return await this.#readHistories(from);
-      } catch {
-        // Blocks prove the same, and their query reports why no node serves the stream.
-        [this.#histories, this.#fallbackEndHeight] = [[], from.height + FALLBACK_BLOCK_COUNT];
-      }
+    const { skipCompleteness, signal } = this.options;
+    if (skipCompleteness) return this.#queryNodes("pages", (node, signal) => this.#readSelection(node, from, signal), signal);
+    if (this.#attempt && from.height >= this.#attempt.firstHeight + this.#attempt.length + FALLBACK_BLOCK_COUNT) this.#endAttempt(this.#attempt);
+    let hedgeDelayMs = 0;
+    if (!this.#attempt && this.#publicKeys.length <= MAX_COUNTED_ADDRESS_COUNT && from.height >= this.#fallbackEndHeight) {
+      const isLagging = Date.now() - this.#pageTimeMs > MAX_LAG_MS;
+      if (!isLagging) await this.#waitForDeposit(from);
+      if (!isLagging || this.#histories.length > 0) hedgeDelayMs = WAIT_MS + 3 * this.#publicKeys.length * PAGE_DELAY_PER_ADDRESS_MS;
+      const [length, controller] = [isLagging ? this.#catchUpLength : 1, new AbortController()];
+      const histories = this.#readHistories(from.height, length, linkSignal(controller, signal)).catch(() => {
+        if (!controller.signal.aborted) this.#catchUpLength = MIN_CATCH_UP_LENGTH;
+        return undefined;
+      });
+      this.#attempt = { firstHeight: from.height, length, controller, histories };
     }
-    return this.#queryNodes((node, signal) => this.#readBlocks(node, from, signal));
+    const [attempt, blockQuery] = [this.#attempt, new AbortController()];
+    const blockSignal = linkSignal(blockQuery, signal);
+    const historyResult = attempt?.histories.then((histories) => ({ histories }));
+    try {
+      const hedge = hedgeDelayMs > 0 && waitForDuration(hedgeDelayMs, blockSignal).then(() => undefined, () => undefined);
+      let result: Awaited<typeof historyResult> | false = await Promise.race([historyResult, hedge]);
+      let blocks: Promise<BlockPage> | undefined;
+      if (attempt && !result) {
+        blocks = this.#queryBlocks(from, blockSignal);
+        result = await Promise.race([historyResult, blocks.then(() => undefined, (error: unknown) => (isPrunedEverywhere(error) ? historyResult : undefined))]);
+      }
+      if (attempt && result) {
+        const { histories = [] } = result;
+        const endHeight = Math.min(...histories.map(({ state }) => state.height));
+        this.#endAttempt(attempt);
+        if (histories.length > 0 && endHeight >= from.height) {
+          [this.#histories, this.#pageTimeMs, this.#fallbackEndHeight] = [histories, Math.min(...histories.map(({ state }) => state.timeMs)), 0];
+          return { deposits: histories.flatMap(({ entries }) => entries), next: { height: endHeight + 1, index: 0 } };
+        }
+      }
+      const { timeMs, ...page } = await (blocks ?? this.#queryBlocks(from, blockSignal));
+      [this.#histories, this.#pageTimeMs] = [[], timeMs];
+      return page;
+    } finally {
+      blockQuery.abort();
+    }
   }
 
-  async #queryNodes<Value>(call: (node: ApiNode, signal: AbortSignal) => Promise<Value>): Promise<Value> {
-    const [{ nodeSet }, { signal }] = [this.chain, this.options];
-    const candidates = nodeSet.listCandidates(this.#source ? [this.#source, ...nodeSet.nodes] : nodeSet.nodes);
-    const [response] = await nodeSet.queryNodes(async (node, signal) => ({ node, value: await call(node, signal) }), { candidates, signal, hedgeDelayMs: 1.5 * WAIT_MS });
-    this.#source = response.node;
+  #endAttempt({ controller, firstHeight }: HistoryAttempt): void {
+    controller.abort();
+    [this.#attempt, this.#fallbackEndHeight] = [undefined, firstHeight + FALLBACK_BLOCK_COUNT];
+  }
+
+  async #queryNodes<Value>(
+    kind: "histories" | "pages", call: (node: ApiNode, signal: AbortSignal) => Promise<Value>, signal?: AbortSignal, hedgeDelayMs = 1.5 * WAIT_MS, firstNodes: ApiNode[] = [],
+  ): Promise<Value> {
+    const [{ nodeSet }, source] = [this.chain, this.#sources[kind]];
+    const candidates = nodeSet.listCandidates([...firstNodes, ...(source ? [source] : []), ...nodeSet.nodes]);
+    const [response] = await nodeSet.queryNodes(async (node, signal) => ({ node, value: await call(node, signal) }), { candidates, signal, hedgeDelayMs });
+    this.#sources[kind] = response.node;
     return response.value;
   }
 
-  /** Returns the entries of all addresses up to the next state that an archive can prove. */
-  async #readHistories(from: Position): Promise<DepositPage> {
-    const [known, { signal }] = [this.#histories, this.options];
-    if (this.#source && known[0] && Date.now() - known[0].state.timeMs < MAX_LAG_MS) {
-      await waitForDuration(known.length * PAGE_DELAY_PER_ADDRESS_MS, signal);
-      // The call only waits for a deposit, so its response needs no check.
-      await this.#requestSelection(this.#source, from, false, { signal, timeoutMs: 2 * WAIT_MS }).catch(() => undefined);
+  async #waitForDeposit(from: Position): Promise<void> {
+    const [source, { signal }] = [this.#sources.histories, this.options];
+    if (!source || this.#histories.length === 0) return;
+    await waitForDuration(this.#histories.length * PAGE_DELAY_PER_ADDRESS_MS, signal);
+    // The call only waits for a deposit, so its response needs no check.
+    await this.#requestSelection(source, from, false, { signal, timeoutMs: 2 * WAIT_MS }).catch(() => undefined);
+  }
+
+  /**
+   * Returns the entries of all addresses from firstHeight up to a state that an archive can prove. That is at least length
+   * blocks later, or at the final height, so that an archive cannot hold back the stream with short pages.
+   */
+  async #readHistories(firstHeight: number, length: number, signal: AbortSignal): Promise<History[]> {
+    const [known, histories] = [this.#histories, [] as History[]];
+    if (length > 1 && this.#finalHeight < firstHeight) {
+      const reader = new LatestStateReader(this.chain, this.#publicKeys[0]!, AbortSignal.any([signal, AbortSignal.timeout(FINAL_HEIGHT_TIMEOUT_MS)]));
+      this.#finalHeight = await reader.fetchLatestState().then(({ height }) => height, () => 0); // Without it, the page ends at the next state.
     }
-    const histories: History[] = [];
-    while (histories.length < this.#publicKeys.length) {
+    if (length > 1 && firstHeight + length <= this.#finalHeight) this.#catchUpLength = 2 * length;
+    const minEndHeight = Math.max(firstHeight, Math.min(firstHeight + length - 1, this.#finalHeight));
+    for (let entryCount = 0; histories.length < this.#publicKeys.length;) {
       // The first query alone finds the archive.
       const offset = histories.length;
       const publicKeys = this.#publicKeys.slice(offset, offset === 0 ? 1 : offset + CONCURRENT_HISTORY_COUNT);
-      histories.push(...await Promise.all(publicKeys.map((publicKey, index) => this.#queryNodes((node, signal) => (
-        new HistoryReader(this.chain, this.thresholdPercent, node, signal).extendHistory(publicKey, from.height, known[offset + index]))))));
+      histories.push(...await Promise.all(publicKeys.map((publicKey, index) => this.#queryNodes("histories", (node, signal) => (
+        new HistoryReader(this.chain, this.thresholdPercent, node, signal)
+          .extendHistory(publicKey, firstHeight, known[offset + index], minEndHeight, MAX_PAGE_ENTRY_COUNT - entryCount)), signal))));
+      entryCount = histories.reduce((count, { entries }) => count + entries.length, 0);
+      if (length > 1 && entryCount >= MAX_PAGE_ENTRY_COUNT / 2) this.#catchUpLength = length;
     }
-    this.#histories = histories;
-    return { deposits: histories.flatMap(({ entries }) => entries), next: { height: Math.min(...histories.map(({ state }) => state.height)) + 1, index: 0 } };
+    return histories;
   }
 
-  async #readBlocks(node: ApiNode, { height }: Position, signal: AbortSignal): Promise<DepositPage> {
+  #queryBlocks(from: Position, signal: AbortSignal): Promise<BlockPage> {
+    const [isLagging, firstNodes] = [Date.now() - this.#pageTimeMs > SOURCE_REVIEW_INTERVAL_MS, [] as ApiNode[]];
+    if (isLagging && performance.now() - this.#reviewedAtMs > SOURCE_REVIEW_INTERVAL_MS) {
+      const others = this.chain.nodeSet.nodes.filter((node) => node !== this.#sources.pages);
+      firstNodes.push(...others.splice(Math.floor(Math.random() * others.length), 1));
+      this.#reviewedAtMs = performance.now();
+    }
+    return this.#queryNodes("pages", (node, signal) => this.#readBlocks(node, from, signal), signal, isLagging ? LAGGING_HEDGE_DELAY_MS : undefined, firstNodes);
+  }
+
+  async #readBlocks(node: ApiNode, { height }: Position, signal: AbortSignal): Promise<BlockPage> {
     const range = { fromHeight: BigInt(height), thresholdPercent: this.thresholdPercent, withTransfers: true, packed: true };
     const { blocks } = await node.service.readBlocks({ range, waitMs: WAIT_MS, omitFinalHeight: true }, { signal });
     if (blocks.length === 0) throw new Error(`the node has no final block at height ${height}`);
     const last = await this.chain.proveCommit(height + blocks.length - 1, this.thresholdPercent, node);
     const deposits = selectTransfers(this.chain.network, blocks, last, this.#hexAddresses);
     if (blocks.length > 1) await this.chain.ancestry.confirmCommits(node, blocks.map(({ commit }) => decodeBytes("commit", commit, readCommit)), signal);
-    return { deposits, next: { height: last.height + 1, index: 0 } };
+    return { deposits, next: { height: last.height + 1, index: 0 }, timeMs: last.timeMs };
   }
 
   #requestSelection(node: ApiNode, { height, index }: Position, withPath: boolean, options: CallOptions) {

@@ -1,4 +1,6 @@
 // The complete history of one account, from an archive: as many proved entries as the counts of two proved states differ.
+import { Code, ConnectError } from "@connectrpc/connect";
+
 import { findMinLinkedHeight } from "./ancestry.js";
 import type { ChainReader } from "./chain.js";
 import { bytesToHex, equalBytes, parseHash, parseInteger, requireCondition } from "./encoding.js";
@@ -10,6 +12,8 @@ import { type FinalResult, type Inclusion, verifyInclusion } from "./proof/outco
 import { decodeTransferMessage } from "./transfer.js";
 
 const PAGE_LENGTH = 1000;
+/** A history with more entries up to the next state of all accounts ends at the archive's nearer sample of its account. */
+const MAX_UNSAMPLED_ENTRY_COUNT = 8192;
 /** The time for which an archive may wait for a height. */
 const STATE_TIMEOUT_MS = 5000;
 
@@ -41,14 +45,14 @@ export class HistoryReader {
     private readonly chain: ChainReader, private readonly thresholdPercent: number, private readonly node: ApiNode, private readonly signal: AbortSignal,
   ) {}
 
-  /** Returns the entries from height up to the next provable state. known, if given, reaches at least the height before. */
-  async extendHistory(publicKey: Uint8Array, height: number, known?: History): Promise<History> {
+  /** Returns the entries from height up to the next provable state from minEndHeight on. known, if given, reaches at least the height before. */
+  async extendHistory(publicKey: Uint8Array, height: number, known?: History, minEndHeight = height, maxEntryCount = Infinity): Promise<History> {
     const fetchStates = (enclosedHeight: number) => (
       this.node.service.getAccountProofs({ address: bytesToHex(publicKey), height: BigInt(enclosedHeight) }, { signal: this.signal, timeoutMs: STATE_TIMEOUT_MS }));
-    const later = await this.#verifyState(publicKey, (await fetchStates(height)).later);
-    requireCondition(later.height >= height, `the state at height ${later.height} is below ${height}`);
+    const states = await fetchStates(minEndHeight);
+    let later = await this.#verifyState(publicKey, states.later);
     if (!known) {
-      const { earlier } = await fetchStates(height - 1);
+      const earlier = await fetchStates(height - 1).then(({ earlier, earlierSample }) => earlierSample ?? earlier);
       if (!earlier) throw new Error(`the node has no entry count below height ${height}`);
       // With leaked keys, a false count or entry in their epoch could hide a later entry.
       const { network } = this.chain;
@@ -61,6 +65,9 @@ export class HistoryReader {
       requireCondition(known.state.height < height, `the state at height ${known.state.height} is not below ${height}`);
       requireMinHeight(known.state.height);
     }
+    if (states.laterSample && later.entryCount - known.state.entryCount > MAX_UNSAMPLED_ENTRY_COUNT) later = await this.#verifyState(publicKey, states.laterSample);
+    requireCondition(later.height >= minEndHeight, `the state at height ${later.height} is below ${minEndHeight}`);
+    if (later.entryCount - known.state.entryCount > maxEntryCount) throw new ConnectError(`the history has over ${maxEntryCount} entries`, Code.FailedPrecondition);
     const entries = [...known.entries, ...await this.#fetchEntries(publicKey, known.state, later)].filter((entry) => entry.height >= height);
     return { state: later.height > known.state.height ? later : known.state, entries };
   }

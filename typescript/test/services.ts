@@ -19,6 +19,7 @@ interface CommitFields {
   readonly era?: number;
   readonly nextEpochHash?: Uint8Array;
   readonly outcomeRoot?: Uint8Array;
+  readonly outcomeCount?: number;
   readonly snapshotRoot?: Uint8Array;
   readonly previousHash?: Uint8Array;
   readonly sealRoot?: Uint8Array;
@@ -49,9 +50,9 @@ export class EpochSigner {
 
   constructor(readonly index: number, readonly hash: Uint8Array, readonly signer: Signer, readonly transition: Uint8Array = new Uint8Array()) {}
 
-  encodeCommit({ height, timeMs, nextEpochHash = this.hash, outcomeRoot = ZERO_HASH, snapshotRoot = ZERO_HASH, previousHash = ZERO_HASH, sealRoot = ZERO_HASH }: CommitFields): Uint8Array {
+  encodeCommit({ height, timeMs, nextEpochHash = this.hash, outcomeRoot = ZERO_HASH, outcomeCount = 1, snapshotRoot = ZERO_HASH, previousHash = ZERO_HASH, sealRoot = ZERO_HASH }: CommitFields): Uint8Array {
     return concatBytes(
-      encodeUnsigned(8, height), ZERO_HASH, previousHash, outcomeRoot, encodeUnsigned(4, 2 ** 31 + (this.index > 0 ? 2 ** 30 : 0) + 1), encodeUnsigned(8, 0), snapshotRoot,
+      encodeUnsigned(8, height), ZERO_HASH, previousHash, outcomeRoot, encodeUnsigned(4, 2 ** 31 + (this.index > 0 ? 2 ** 30 : 0) + outcomeCount), encodeUnsigned(8, 0), snapshotRoot,
       encodeUnsigned(8, timeMs), nextEpochHash, ZERO_HASH, new Uint8Array(SEAL_KEY_BYTES), sealRoot, this.index > 0 ? encodeUnsigned(4, this.index) : new Uint8Array(),
     );
   }

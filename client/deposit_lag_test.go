@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
+	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
+)
+
+// slowStateBackend responds to the reads of past states after delay.
+type slowStateBackend struct {
+	*rpctest.Chain
+	delay time.Duration
+}
+
+func (b slowStateBackend) ProveEnclosingStates(ctx context.Context, address Address, height Height) (earlier, later api.AccountProof, err error) {
+	if err := waitForDuration(ctx, b.delay); err != nil {
+		return earlier, later, err
+	}
+	return b.Chain.ProveEnclosingStates(ctx, address, height)
+}
+
+// latestStateBackend proves no past state, like a validator.
+type latestStateBackend struct{ api.Backend }
+
+func (latestStateBackend) ProveEnclosingStates(context.Context, Address, Height) (earlier, later api.AccountProof, _ error) {
+	return earlier, later, api.ErrUnsupported
+}
+
+// buildChainWithStates returns a chain whose blocks are a minute old, and all have a provable state.
+func buildChainWithStates(t *testing.T, blockCount int) *rpctest.Chain {
+	ledger := rpctest.NewChain(t, "test")
+	for range blockCount {
+		extendChain(ledger, 1)
+		ledger.KeepState()
+	}
+	time.Sleep(time.Minute)
+	return ledger
+}
+
+// expectDepositsWithin reads the deposits of account 1 with one stream, and returns the number of its pages.
+func expectDepositsWithin(t *testing.T, ledger *rpctest.Chain, timeout time.Duration, backends ...api.Backend) (pageCount int) {
+	t.Helper()
+	expected := deriveDeposits(t, ledger, getTestAddress(1))
+	client, _ := startClient(t, ledger, Config{}, backends...)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	var deposits []HistoryEntry
+	for page, err := range client.StreamDeposits(ctx, DepositRange{Addresses: []Address{getTestAddress(1)}}) {
+		if deposits, pageCount = append(deposits, page.Deposits...), pageCount+1; err != nil || page.Next.Height > ledger.GetFinalHeight(1) {
+			break
+		}
+	}
+	if !reflect.DeepEqual(deposits, expected) {
+		t.Fatalf("the stream yielded %d deposits within %s, expected %d", len(deposits), timeout, len(expected))
+	}
+	return pageCount
+}
+
+func TestSlowArchiveDoesNotThrottleADepositStream(t *testing.T) {
+	runCases(t, map[string]time.Duration{"before the hedge": depositWaitTime / 3, "after the hedge": archiveTimeout / 2}, func(t *testing.T, delay time.Duration) {
+		ledger := buildChainWithStates(t, 80)
+		validator := latestStateBackend{validatorBackend{slowReadBackend{ledger, 0}}}
+		expectDepositsWithin(t, ledger, 10*time.Second, validator, validator, slowStateBackend{ledger, delay})
+	})
+}
+
+func TestSlowHistoryYieldsToTheBlocks(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChainWithStates(t, 80)
+		validator := latestStateBackend{validatorBackend{slowReadBackend{ledger, 0}}}
+		expectDepositsWithin(t, ledger, 10*time.Second, validator, validator, slowReadBackend{ledger, DefaultTimeout / 2})
+	})
+}
+
+func TestPagesOfALaggingDepositStreamGrow(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		backend := &countingBackend{Chain: rpctest.NewChain(t, "test")}
+		for height := range 7 * minCatchUpLength {
+			if backend.AdvanceTime(0); height%256 == 0 {
+				backend.KeepState()
+			}
+		}
+		extendChain(backend.Chain, 1)
+		time.Sleep(time.Minute)
+		if pageCount := expectDepositsWithin(t, backend.Chain, time.Second, backend); pageCount != 4 || backend.blockCount.Load() != 0 {
+			t.Errorf("the stream took %d pages and %d blocks, expected 4 and none", pageCount, backend.blockCount.Load())
+		}
+	})
+}
+
+func TestEvictionKeepsTheCountsOfADepositStream(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		backend := &countingBackend{Chain: buildChain(t, 100)}
+		client, _ := startClient(t, backend.Chain, Config{}, backend)
+		nextPage, stop := iter.Pull2(client.StreamDeposits(t.Context(), DepositRange{Addresses: []Address{getTestAddress(0), getTestAddress(2)}}))
+		defer stop()
+		// Each block has one entry of each address.
+		countEntriesOfNextPage := func() int64 {
+			extendChain(backend.Chain, 1)
+			backend.entryCount.Store(0)
+			_, err, _ := nextPage()
+			expectNoError(t, err)
+			return backend.entryCount.Load()
+		}
+		countEntriesOfNextPage()
+		if count := countEntriesOfNextPage(); count != 2 {
+			t.Fatalf("a page of one block downloaded %d entries before the eviction, expected 2", count)
+		}
+		// This is the count after a long stream. It leaves space for one more segment of one entry.
+		client.histories.addedSize.Store(maxCachedEntryCount - 2)
+		if count := countEntriesOfNextPage() + countEntriesOfNextPage(); count > 4 {
+			t.Errorf("two pages of one block downloaded %d entries, expected 4", count)
+		}
+	})
+}

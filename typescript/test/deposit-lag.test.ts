@@ -1,0 +1,72 @@
+// Deposit streams beside a node whose responses are valid, but slow and minimal.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Code, ConnectError } from "@connectrpc/connect";
+
+import { formatAddress } from "../src/address.js";
+import { DepositReader } from "../src/deposits.js";
+import { computeHash, Domain } from "../src/encoding.js";
+import { waitForDuration } from "../src/nodes.js";
+import { ACCOUNT_KEY, buildSnapshot, createReader, current, serveTransitions, type Service, ZERO_HASH } from "./services.js";
+
+const [FIRST_HEIGHT, FINAL_HEIGHT] = [100, 180];
+
+/** Empty blocks that are an hour old, each with a provable state. */
+const blocks = new Map<number, { fields: Parameters<typeof current.encodeCommit>[0]; proof: Uint8Array }>();
+for (let [height, previousHash] = [FIRST_HEIGHT - 1, ZERO_HASH as Uint8Array]; height <= FINAL_HEIGHT; height++) {
+  const timeMs = Date.now() - 3_600_000;
+  const { proof, snapshotRoot } = buildSnapshot(height, timeMs, 5);
+  const fields = { height, timeMs, snapshotRoot, previousHash, outcomeCount: 0 };
+  blocks.set(height, { fields, proof });
+  previousHash = computeHash(Domain.commit, current.encodeCommit(fields));
+}
+
+function serveBlocks(maxBlockCount: number, delayMs: number): Service {
+  return {
+    ...serveTransitions(current),
+    getCommitChain: async ({ height }) => ({ commitChain: await current.certifyCommit(blocks.get(Number(height))!.fields) }),
+    getAccount: () => ({ height: BigInt(FINAL_HEIGHT), proof: blocks.get(FINAL_HEIGHT)!.proof }),
+    getAccountProofs: () => {
+      throw new ConnectError("the node is no archive", Code.FailedPrecondition);
+    },
+    readBlocks: async ({ range }, { signal }) => {
+      await waitForDuration(delayMs, signal);
+      const page = [...blocks.values()].filter(({ fields }) => fields.height >= range!.fromHeight).slice(0, maxBlockCount);
+      return { blocks: page.map(({ fields }) => ({ commit: current.encodeCommit(fields) })) };
+    },
+  };
+}
+
+function serveNearestStates(delayMs: number): Service {
+  const getAccountProofs: Service["getAccountProofs"] = async ({ height }, { signal }) => {
+    await waitForDuration(delayMs, signal);
+    const state = { commitHeight: height, proof: blocks.get(Number(height))!.proof };
+    return { earlier: state, later: state };
+  };
+  return { ...serveBlocks(Infinity, 0), getAccountProofs };
+}
+
+/** Returns the next height of each page up to FINAL_HEIGHT, or of the first maxPageCount. The stream begins with the first of services. */
+async function listPageEnds(addressCount: number, maxPageCount: number, ...services: Service[]): Promise<number[]> {
+  const [chain, heights] = [createReader(...services), [] as number[]];
+  chain.nodeSet.nodes.sort((left, right) => left.url.localeCompare(right.url));
+  const addresses = Array.from({ length: addressCount }, () => formatAddress(chain.network, ACCOUNT_KEY));
+  for await (const { next } of new DepositReader(chain, 33, { addresses, from: { height: FIRST_HEIGHT, index: 0 } }).streamPages()) {
+    if (heights.push(next.height) === maxPageCount || next.height > FINAL_HEIGHT) break;
+  }
+  return heights;
+}
+
+test("a lagging stream accepts no short page of an archive", async () => {
+  assert.deepEqual(await listPageEnds(1, 3, serveNearestStates(0)), [FIRST_HEIGHT + 1, FINAL_HEIGHT + 1]);
+});
+
+test("the blocks replace the histories of a slow archive", async () => {
+  assert.deepEqual(await listPageEnds(1, 2, serveNearestStates(2500), serveBlocks(Infinity, 0)), [FINAL_HEIGHT + 1]);
+});
+
+test("a lagging stream leaves a node that gives one block at a time", async () => {
+  const heights = await listPageEnds(101, 10, serveBlocks(1, 500), serveBlocks(Infinity, 0));
+  assert.deepEqual([heights[0], heights.at(-1)], [FIRST_HEIGHT + 1, FINAL_HEIGHT + 1]);
+});
