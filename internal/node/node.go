@@ -266,6 +266,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	}
 	n.closers = append(n.closers, state.Close)
 	n.ledger = state.ledger
+	ledgerOpenTime, storedHeight := n.getTime(), n.ledger.GetLastCommit().Height
 	n.payments = payments.New(payments.Config{
 		Network: network, Ledger: n.ledger, Verifier: sigverify.NewRetaining(), FS: storage.OSFS{}, Directory: n.home.GetPath(home.IndexDirectory),
 		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, GetLimits: n.home.Epochs.GetLimits, Logger: n.logger,
@@ -280,6 +281,7 @@ func (n *node) openReplica(ctx context.Context) error {
 	if n.store, err = state.openStore(cancelableReplay{wrappedApplication, ctx.Err}, storeConfig); err != nil {
 		return err
 	}
+	replayEndTime := n.getTime()
 	if err := n.home.UpdateArchiveMarker(); err != nil {
 		return err
 	}
@@ -290,6 +292,7 @@ func (n *node) openReplica(ctx context.Context) error {
 		return fmt.Errorf("open the indexes: %w", err)
 	}
 	n.closers = append(n.closers, n.payments.Close)
+	indexOpenTime := n.getTime()
 
 	n.events = eventLog{
 		Service: n.payments, mesh: n.mesh, threshold: threshold, getLimits: n.home.Epochs.GetLimits,
@@ -313,6 +316,9 @@ func (n *node) openReplica(ctx context.Context) error {
 		return errors.Join(err, n.workers.Close())
 	}
 	n.closers = append(n.closers, n.replica.Close, n.workers.Close)
+	n.logger.Info("opened the stores", "ledger_height", storedHeight, "height", n.store.GetLastCommit().Height,
+		"ledger_ms", ledgerOpenTime.Milliseconds(), "replay_ms", (replayEndTime - ledgerOpenTime).Milliseconds(),
+		"index_ms", (indexOpenTime - replayEndTime).Milliseconds(), "log_ms", (n.getTime() - indexOpenTime).Milliseconds())
 	n.payments.SetLostHeight(n.replica.GetLostHeight())
 	if err := n.replica.ReportRecoveredState(); err != nil {
 		return err
