@@ -62,21 +62,21 @@ func (l *Ledger) scheduleFlushes() error {
 		}
 	}
 	l.tableLock.RLock()
-	active, height := l.table.getActiveOverlay(), l.table.height
+	active, height, earlyFillPercent := l.table.getActiveOverlay(), l.table.height, l.table.getEarlyFillPercent(&l.limits)
 	l.tableLock.RUnlock()
 	fillPercent := active.getFillPercent(&l.limits)
 	progress := 0
 	for _, f := range slices.Backward(l.flushes) {
-		dueFillPercent := urgentFillPercent
+		fillProgress := fullProgress * max(fillPercent, earlyFillPercent) / urgentFillPercent
 		if l.store.catalog.isSnapshotHeight(f.getHeight()) {
-			dueFillPercent = urgentSnapshotFillPercent
+			fillProgress = fullProgress * fillPercent / urgentSnapshotFillPercent
 		}
-		progress = max(progress, fullProgress*fillPercent/dueFillPercent, fullProgress*int(height-f.getHeight())/f.blockCount)
+		progress = max(progress, fillProgress, fullProgress*int(height-f.getHeight())/f.blockCount)
 		f.pacer.raiseProgress(progress)
 		// An earlier flush must leave most of the time of a later one to it.
 		progress *= 4
 	}
-	if fillPercent >= 100 || l.store.catalog.isSnapshotHeight(height) {
+	if fillPercent >= 100 || (earlyFillPercent >= 100 && len(l.flushes) == 0) || l.store.catalog.isSnapshotHeight(height) {
 		return l.startFlush()
 	}
 	return nil

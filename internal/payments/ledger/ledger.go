@@ -69,6 +69,9 @@ type limits struct {
 	maxPatchSize int
 	// An overlay is flushed when it reaches one of these. The first bounds memory; the others bound replay.
 	overlayWeight, overlayEntries, overlayBlocks int
+	// An early flush shortens the replay where that is cheap. It needs minEarlyFlushEntries, and one entry for each
+	// earlyFlushBytesPerEntry of the recent changes, which it writes again. 0 entries disable it.
+	minEarlyFlushEntries, earlyFlushBytesPerEntry int
 	// minStoredRunSize is the size from which a run of the recent changes leaves the heap. 0 means never.
 	minStoredRunSize int
 	// maxFlushJitter is pacer.maxJitter.
@@ -81,6 +84,7 @@ func getDefaultLimits() limits {
 		chunkSize: 512 << 10, maxAccounts: genesis.MaxAccounts, shardBits: 20, stampBlocks: 1024,
 		deltaPercent: 25, mergeRatio: 3, sortAccounts: 1 << 20, maxPatchSize: 32 << 10,
 		overlayWeight: 400_000, overlayEntries: 1_000_000, overlayBlocks: 4096,
+		minEarlyFlushEntries: 100_000, earlyFlushBytesPerEntry: 64,
 		minStoredRunSize: 128 << 10, maxFlushJitter: 30 * time.Millisecond,
 	}
 }

@@ -43,6 +43,14 @@ func (o *overlay) getFillPercent(limits *limits) int {
 	return max(100*weight/limits.overlayWeight, 100*o.entryCount/limits.overlayEntries, 100*o.blockCount/limits.overlayBlocks, agePercent)
 }
 
+// getEarlyFillPercent returns how close the active overlay is to an early flush.
+func (t *accountTable) getEarlyFillPercent(limits *limits) int {
+	if limits.minEarlyFlushEntries == 0 {
+		return 0
+	}
+	return 100 * t.getActiveOverlay().entryCount / max(limits.minEarlyFlushEntries, getLevelBytes(t.recent)/limits.earlyFlushBytesPerEntry)
+}
+
 // accountTable is the state after the block at height. The zero value is a closed table without accounts.
 type accountTable struct {
 	layout *layout
