@@ -28,7 +28,8 @@
 // # Flushes
 //
 // A flush starts at every snapshot height, and after 400,000 changed accounts, 1 million entries, half as many in
-// 30 s or more, or 4,096 blocks. Each later block releases an equal part of its work.
+// 30 s or more, or 4,096 blocks. While none runs, 100,000 entries suffice if the recent changes have at most 64 bytes for
+// each. Each later block releases an equal part of its work.
 //
 // A flush writes one delta per changed shard, which absorbs older ones until the next is three times as large; deltas
 // of a quarter of the shard become a new base. Each file varies these limits at random, so nodes merge at different times.
@@ -68,8 +69,8 @@
 //
 // A restore requests only the chunks whose hashes differ. Each stored record is stamped with the period of 1,024
 // blocks of its last change, so a peer sends only those that changed after the requester's height. Differences of up
-// to 32 KiB per chunk, and 16 MiB in all, stay in memory. Larger ones go to restore files, which survive a restart and
-// a change of snapshot. The replay set comes last.
+// to 32 KiB per chunk, and 16 MiB in all, become deltas. Larger ones go to restore files. Both survive a restart, and
+// those files a change of snapshot too. The replay set comes last.
 //
 // # Limits
 //

@@ -1,7 +1,7 @@
 package ledger
 
 // A patch is a short difference that matched the manifest and is kept in memory. It becomes part
-// of a delta, so a restore after a short absence rewrites no base. A restart fetches it again.
+// of a delta, so a restore after a short absence rewrites no base. The progress file has a copy.
 
 // maxPatchBytes bounds the patches of one restore.
 const maxPatchBytes = 16 << 20

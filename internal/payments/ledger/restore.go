@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
+	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
 // restorer replaces the state by a snapshot from peers. It needs only the chunks that differ from
@@ -21,12 +22,16 @@ type restorer struct {
 	replaySet        stagedReplaySet
 	// redo is nil unless blocks must be applied to the record chunks.
 	redo *redoState
+	// progressFile has progressSize bytes. It is nil until resumeRestore.
+	progressFile storage.File
+	progressSize int64
 }
 
 var errRestorerReleased = errors.New("the restore was already finished or aborted")
 
 // BeginRestore starts or resumes the replacement of the state by the snapshot at height, which
 // must be above the last executed block. The block store must hold that block.
+// The result may lack blocks at once, if an earlier process has fetched chunks of an earlier snapshot.
 func (l *Ledger) BeginRestore(height chain.Height, root chain.Hash, encodedManifest []byte) (application.Restorer, error) {
 	if l.failure != nil {
 		return nil, l.failure
@@ -41,10 +46,7 @@ func (l *Ledger) BeginRestore(height chain.Height, root chain.Hash, encodedManif
 		if err := l.flushBeforeRestore(height); err != nil {
 			return err
 		}
-		if err := r.setManifest(m); err != nil {
-			return err
-		}
-		if err := errors.Join(r.adoptStagedChunks(), r.replaySet.setManifest(m)); err != nil {
+		if err := r.resumeRestore(m); err != nil {
 			return err
 		}
 		return l.store.syncEntries()
@@ -117,7 +119,7 @@ func (r *restorer) WriteChunk(index int, content []byte) error {
 			return nil
 		case len(content) < len(chunk) && r.isPatchSize(len(content)):
 			r.statuses[index], r.patches[index] = chunkPatched, slices.Clone(content)
-			return nil
+			return r.appendProgress(appendPatch(nil, index, content))
 		default:
 			return r.addChunk(index, chunk)
 		}
@@ -191,6 +193,7 @@ func (r *restorer) Abort() {
 		r.isReleased = true
 		r.replaySet.closeFile()
 		r.closeFiles()
+		r.closeProgress()
 		_ = r.releaseRedo() // The next Open removes what is left.
 		r.store.isRestoring.Store(false)
 	}

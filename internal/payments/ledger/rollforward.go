@@ -35,7 +35,7 @@ var _ application.RollingRestorer = (*restorer)(nil)
 
 func (r *restorer) RollForward(height chain.Height, root chain.Hash, encodedManifest []byte) error {
 	return r.runStep(func() error {
-		earlier, earlierStatuses := r.manifest, r.statuses
+		earlier := r.manifest
 		if r.redo != nil || height <= earlier.commit.Height {
 			return fmt.Errorf("cannot roll forward to height %d: expected a height above %d and no missing block",
 				height, earlier.commit.Height)
@@ -44,32 +44,38 @@ func (r *restorer) RollForward(height chain.Height, root chain.Hash, encodedMani
 		if err != nil {
 			return fmt.Errorf("%w snapshot: %w", chain.ErrInvalid, err)
 		}
-		// Patches are usually far smaller than an interval's blocks, so the first change of snapshot
-		// drops them. Later changes keep them, so that a restore ends on any link.
-		if r.hasRolledForward {
-			if err := r.stageChunks(0, len(earlierStatuses), chunkPatched); err != nil {
-				return err
-			}
-		}
-		r.hasRolledForward = true
-		if err := r.setManifest(later); err != nil {
+		if err := r.changeSnapshot(later); err != nil || r.redo != nil {
 			return err
 		}
-		if err := r.replaySet.setManifest(later); err != nil {
-			return err
-		}
-		heldChunks, err := r.carryOverChunks(earlier, earlierStatuses)
-		if err != nil {
-			return err
-		}
-		if len(heldChunks) > 0 {
-			r.redo = &redoState{
-				height: height, commitHash: later.commit.ComputeHash(),
-				blockCount: uint64(height - earlier.commit.Height), heldChunks: heldChunks, sums: newRecordMap(),
-			}
-		}
-		return nil
+		return r.saveProgress()
 	})
+}
+
+// changeSnapshot makes later the staged state, and sets r.redo if staged chunks need the blocks up to it.
+func (r *restorer) changeSnapshot(later *manifest) error {
+	earlier, earlierStatuses := r.manifest, r.statuses
+	// Patches are usually far smaller than an interval's blocks, so the first change of snapshot
+	// drops them. Later changes keep them, so that a restore ends on any link.
+	if r.hasRolledForward {
+		if err := r.stageChunks(0, len(earlierStatuses), chunkPatched); err != nil {
+			return err
+		}
+	}
+	r.hasRolledForward = true
+	if err := r.setManifest(later); err != nil {
+		return err
+	}
+	if err := r.replaySet.setManifest(later); err != nil {
+		return err
+	}
+	heldChunks, err := r.carryOverChunks(earlier, earlierStatuses)
+	if len(heldChunks) > 0 {
+		r.redo = &redoState{
+			height: later.commit.Height, commitHash: later.commit.ComputeHash(),
+			blockCount: uint64(later.commit.Height - earlier.commit.Height), heldChunks: heldChunks, sums: newRecordMap(),
+		}
+	}
+	return err
 }
 
 // carryOverChunks keeps the staged chunks of the earlier manifest that are unchanged. It returns
@@ -134,7 +140,7 @@ func (r *restorer) ApplyBlock(commit *chain.Commit, payload, outcomes []byte) er
 		if err != nil || redo.blockCount > 0 {
 			return err
 		}
-		return errors.Join(r.releaseRedo(), r.adoptStagedChunks(), r.replaySet.adoptOrderedKeys())
+		return errors.Join(r.saveProgress(), r.releaseRedo(), r.adoptStagedChunks(), r.replaySet.adoptOrderedKeys())
 	})
 }
 

@@ -67,8 +67,8 @@ func TestRestoreOfOneChunkPerSnapshotFinishes(t *testing.T) {
 				testutil.RequireNoError(t, blocks.executeThrough(t, source, height))
 				rollForward(t, rolling, source)
 				blocks.applyMissingBlocks(t, rolling)
-				if names := listFiles(t, l, restoreFilePrefix); len(names) > rolling.manifest.getShardCount()+1 {
-					t.Fatalf("restore files are %v, expected one per shard and that of the replay set", names)
+				if names := listFiles(t, l, restoreFilePrefix); len(names) > rolling.manifest.getShardCount()+2 {
+					t.Fatalf("restore files are %v, expected one per shard, that of the replay set and the progress file", names)
 				}
 			}
 			testutil.RequireNoError(t, rolling.Finish())

@@ -25,8 +25,8 @@ const (
 	chunkStaged
 )
 
-// stagedState assembles a later state from chunks, beside the stored states. It records no
-// progress: after a restart, adoptStagedChunks hashes what the files already hold.
+// stagedState assembles a later state from chunks, beside the stored states. After a restart,
+// adoptStagedChunks hashes what the files already hold.
 type stagedState struct {
 	store    *store
 	manifest *manifest
@@ -65,7 +65,7 @@ func (g *stagedState) setManifest(m *manifest) error {
 		return g.newPrefixError()
 	}
 	addressBytes := s.getAddressFormat().GetStoredSize(m.getAddressBytes() - local.getAddressBytes())
-	s.restoreBytes.Store(s.getRewriteSize(m.accountCount) + int64(addressBytes) + 2*s.getAttachmentsSize(m.replaySize))
+	s.restoreBytes.Store(s.getRewriteSize(m.accountCount) + int64(addressBytes) + 2*s.getAttachmentsSize(m.replaySize) + g.getMaxProgressSize())
 	for index, expected := range m.chunkHashes {
 		location := m.locateChunk(index)
 		localIndex, found := local.findChunk(location)
