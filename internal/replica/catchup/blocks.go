@@ -273,6 +273,17 @@ func (c *Client) findNextBlock() (*chain.Block, []byte) {
 // executeBlocks executes the blocks that follow the last commit, as far as they are held.
 func (c *Client) executeBlocks() error {
 	defer c.dropExecutedBlocks()
+	if err := c.executeHeldBlocks(); err != nil {
+		return err
+	}
+	// Otherwise a start would check every signature since the last certificate.
+	if executed := c.findQueued(c.getHeight()); executed != nil && executed.certificate == nil && executed.commit == c.config.Store.GetLastCommit() {
+		return c.config.Store.MarkLastCommitCertified()
+	}
+	return nil
+}
+
+func (c *Client) executeHeldBlocks() error {
 	for size := 0; size < maxExecutedBytes; {
 		block, encoded := c.findNextBlock()
 		if block == nil {

@@ -45,8 +45,12 @@ func OpenStore(state application.Executor, config blockstore.Config) (*blockstor
 }
 
 // replayBlocks executes the stored blocks that follow the last commit, up to the first missing one, or the first
-// one above signedHeight that has an ambiguous verdict and no certificate. It checks the signatures of those above the latest certificate.
+// one above signedHeight that has an ambiguous verdict and no certificate. It checks the signatures of those that no certificate has proven.
 func (e Executor) replayBlocks(signedHeight chain.Height) error {
+	markedHeight, err := e.store.ReadMarkedHeight()
+	if err != nil {
+		return err
+	}
 	for {
 		record, certified, err := e.store.ReadNextRecord()
 		if errors.Is(err, blockstore.ErrNotFound) {
@@ -56,7 +60,7 @@ func (e Executor) replayBlocks(signedHeight chain.Height) error {
 		}
 		payload, err := e.state.DecodePayload(record.Payload)
 		if err == nil {
-			if height := record.Commit.Height; height <= e.store.GetLoadedCertificateHeight() {
+			if height := record.Commit.Height; height <= max(e.store.GetLoadedCertificateHeight(), markedHeight) {
 				payload.AdoptCommit(&record.Commit)
 			} else if certified == nil && payload.HasAmbiguousVerdict(record.Block.Rules) {
 				if height > signedHeight && !e.store.IsStoredBlockCertified(height) {

@@ -19,7 +19,8 @@
 //
 // Blocks are appended to segment files. FIRST.active is the segment being written; FIRST-LAST.blocks is synced and
 // immutable. Heights are 16 hex digits. A segment ends at 4,096 blocks or at 1/32 of the disk cap, at most 32 MiB. The
-// files checkpoint (version 3) and certificate (version 1) have one frame each.
+// files checkpoint (version 3), certificate and certified-commit (version 1) have one frame each. The body of the last
+// is the hash of a commit that catch-up has proven, up to which a start checks no signatures.
 //
 //	file   = "BRBLK"  version:1  chain id:32  marker  (marker  frame)...
 //	frame  = checksum:4  body size:4  height:8  threshold:1  body
