@@ -18,6 +18,8 @@ const (
 	maxPriorityWait = 400 * time.Millisecond
 	// A congestion ends once the window was not found full for congestionTimeout.
 	congestionTimeout = 2 * time.Second
+	// extensionFactor is the size of each group's extension, in windows.
+	extensionFactor = 3
 )
 
 // group separates validators from observers, whose keys cost nothing.
@@ -44,6 +46,8 @@ const (
 type readerKind struct {
 	group group
 	speed readSpeed
+	// hasExtensionCredit is set if the peer has acknowledged its last response with speedDistant, within windowDuration.
+	hasExtensionCredit bool
 }
 
 // reader is the state of one peer that all classes share.
@@ -52,6 +56,10 @@ type reader struct {
 	peer transport.PeerID
 	// totalBytes is the size of all responses to the peer.
 	totalBytes int64
+	// windowedBytes is totalBytes after the last response of at least minWindowedBytes.
+	windowedBytes int64
+	// needsExtension is set if the last check of the window for this peer found space only in the extension.
+	needsExtension bool
 }
 
 type sentResponse struct {
@@ -63,6 +71,8 @@ type sentResponse struct {
 	endOffset int64
 	// wasPrompt is set if the reader had speedPrompt at sentAt.
 	wasPrompt bool
+	// isInExtension is set if only the extension had space for this response.
+	isInExtension bool
 }
 
 // window limits the unsent bytes of recent responses. Those cannot tell a full uplink from a peer that
@@ -70,6 +80,9 @@ type sentResponse struct {
 //  1. the responses to the other group;
 //  2. the responses to slower peers than its own, and to those that were prompt and are no longer;
 //  3. the responses of higher classes, after maxPriorityWait.
+//
+// Bytes on their way to a distant peer are unsent too, although they have left the uplink. So a peer that has
+// acknowledged its last response in time for its distance may get the next one in an extension of the window.
 type window struct {
 	uplink Uplink
 	// measureRoundTrip may be nil.
@@ -82,7 +95,8 @@ type window struct {
 func (w *window) recordResponse(now time.Duration, recipient *reader, class Class, size int) {
 	recipient.totalBytes += int64(size)
 	if size >= minWindowedBytes {
-		w.recent = append(w.recent, sentResponse{recipient, class, size, now, recipient.totalBytes, recipient.speed == speedPrompt})
+		w.recent = append(w.recent, sentResponse{recipient, class, size, now, recipient.totalBytes, recipient.speed == speedPrompt, recipient.needsExtension})
+		recipient.hasExtensionCredit, recipient.windowedBytes = false, recipient.totalBytes
 	}
 }
 
@@ -95,6 +109,9 @@ func (w *window) readUnsentBytes(now time.Duration, sent sentResponse) int {
 		*speed = max(*speed, w.classifyAge(sent.reader.peer, age))
 	case !isUnsent && *speed != speedPrompt:
 		*speed = min(*speed, w.classifyAge(sent.reader.peer, age))
+	}
+	if !isUnsent && sent.endOffset == sent.reader.windowedBytes && !sent.reader.hasExtensionCredit {
+		sent.reader.hasExtensionCredit = w.classifyAge(sent.reader.peer, now-sent.sentAt) == speedDistant
 	}
 	return min(sent.size, unsentBytes)
 }
@@ -122,21 +139,24 @@ func (w *window) isFull(now time.Duration, class Class, recipient *reader) bool 
 			sentBytes += sent.size
 		}
 	}
-	if sentBytes < capacity {
+	if recipient.needsExtension = false; sentBytes < capacity {
 		return false
 	}
 	congestion := &w.congestions[class]
 	if now >= congestion.end {
 		congestion.start = now
 	}
-	competingBytes, otherBytes := 0, 0
+	competingBytes, otherBytes, extensionBytes := 0, 0, 0
 	for _, sent := range w.recent {
 		if sent.class > class {
 			continue
 		}
 		unsentBytes := w.readUnsentBytes(now, sent)
 		speed := sent.reader.speed
-		if sent.reader.group == recipient.group && (speed == speedPrompt || (speed <= recipient.speed && !sent.wasPrompt)) &&
+		if sent.reader.group == recipient.group && sent.isInExtension {
+			extensionBytes += unsentBytes
+		}
+		if sent.reader.group == recipient.group && !sent.isInExtension && (speed == speedPrompt || (speed <= recipient.speed && !sent.wasPrompt)) &&
 			(sent.class == class || now < congestion.start+maxPriorityWait) {
 			competingBytes += unsentBytes
 		} else {
@@ -146,5 +166,6 @@ func (w *window) isFull(now time.Duration, class Class, recipient *reader) bool 
 	if competingBytes+otherBytes >= capacity {
 		congestion.end = now + congestionTimeout
 	}
-	return competingBytes+min(otherBytes, capacity*3/4) >= capacity
+	recipient.needsExtension = competingBytes+min(otherBytes, capacity*3/4) >= capacity
+	return recipient.needsExtension && (!recipient.hasExtensionCredit || extensionBytes >= extensionFactor*capacity)
 }
