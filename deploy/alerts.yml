@@ -108,6 +108,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive lacks {{ $value }} blocks. Its log names the heights."
+      - alert: BulrushArchiveStates
+        expr: bulrush_archive_missing_states > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive lacks the account states of {{ $value }} blocks, so past balances and statements can fail there. It rebuilds them."
       - alert: BulrushDiskLow
         expr: bulrush_disk_available_bytes < 2 * 1024 ^ 3
         for: 5m

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/quota"
@@ -66,10 +65,8 @@ func (n *node) checkArchive(ctx context.Context) (isComplete bool, text string) 
 	if n.store.LacksWindowMargin() {
 		return false, fmt.Sprintf("the archive lacks blocks of the expiry window below height %d; list the next lower archive in storage.archive_sources", archived.First)
 	}
-	// Each proof of a past balance starts from an earlier state, and the activation state precedes them all.
-	if height, isMissing := n.ledger.FindMissingActivationState(); isMissing && n.store.OverlapsArchive(chain.HeightRange{First: height + 1, Last: height + 1}) {
-		return false, fmt.Sprintf("the archive lacks the state at height %d, so it proves no early balance or statement; "+
-			"stop the node and remove data/ledger, which it rebuilds if it has all blocks from height 1", height)
+	if missing := n.payments.ListMissingStates(); len(missing) != 0 {
+		return false, fmt.Sprintf("the archive lacks the account states at heights %s; it rebuilds them if it has the blocks before them", missing)
 	}
 	return n.checkReadiness(ctx)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/node/home"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
@@ -36,18 +37,14 @@ func (n *testNode) waitForSnapshot(t *testing.T, distance chain.Height) {
 	}
 }
 
-// requireRepairOfActivationState follows the advice of the readiness check at the running archive n.
-func (n *testNode) requireRepairOfActivationState(t *testing.T, stopNode func()) {
-	n.waitForMetricsPage(t, "/readyz/archive", http.StatusServiceUnavailable, "remove data/ledger")
-	testutil.CheckErrorContains(t, n.proveActivationState(t), "not supported")
-	stopNode()
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(n.directory, home.LedgerDirectory)))
-	n.startNode(t)
+// requireRebuiltStates requires that the archive n proves the activation state as soon as it is ready.
+func (n *testNode) requireRebuiltStates(t *testing.T) {
 	n.waitForMetricsPage(t, "/readyz/archive", http.StatusOK, "")
 	testutil.RequireNoError(t, n.proveActivationState(t))
+	n.waitForMetricsPage(t, "/metrics", http.StatusOK, "bulrush_archive_missing_states 0\n")
 }
 
-func TestArchiveThatRestoredASnapshotIsReadyOnlyWithTheActivationState(t *testing.T) {
+func TestArchiveThatRestoredASnapshotRebuildsTheActivationState(t *testing.T) {
 	t.Parallel()
 	parameters := chain.GetDefaultParameters()
 	parameters.Rules, parameters.TransferFee, parameters.SnapshotInterval, parameters.EraRounds = chain.RulesVersion1, 0, 16, 8
@@ -62,12 +59,14 @@ func TestArchiveThatRestoredASnapshotIsReadyOnlyWithTheActivationState(t *testin
 	// An archive restores a snapshot only once its peers have pruned. Another node does so at this distance.
 	stopLate := late.startNode(t)
 	late.waitForMetricsPage(t, "/readyz", http.StatusOK, "")
+	testutil.CheckErrorContains(t, late.proveActivationState(t), "not supported")
 	stopLate()
 	late.settings.Storage.Archive, late.settings.Storage.ArchiveSources = true, []string{"http://" + source.settings.API.ListenAddress}
-	late.requireRepairOfActivationState(t, late.startNode(t))
+	late.startNode(t)
+	late.requireRebuiltStates(t)
 }
 
-func TestArchiveWithADamagedActivationStateIsReadyOnlyAfterARepair(t *testing.T) {
+func TestArchiveRebuildsADamagedActivationState(t *testing.T) {
 	t.Parallel()
 	parameters := chain.GetDefaultParameters()
 	parameters.SnapshotInterval = 16
@@ -84,5 +83,13 @@ func TestArchiveWithADamagedActivationStateIsReadyOnlyAfterARepair(t *testing.T)
 	testutil.RequireNoError(t, err)
 	content[len(content)/2] ^= 1
 	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
-	archive.requireRepairOfActivationState(t, archive.startNode(t))
+	// The rebuild cannot start without the genesis accounts.
+	accountsPath := filepath.Join(archive.directory, genesis.AccountsFileName)
+	testutil.RequireNoError(t, os.Rename(accountsPath, accountsPath+".moved"))
+	archive.startNode(t)
+	archive.waitForMetricsPage(t, "/readyz/archive", http.StatusServiceUnavailable, "lacks the account states at heights 1 to 1")
+	archive.waitForMetricsPage(t, "/metrics", http.StatusOK, "bulrush_archive_missing_states 1\n")
+	testutil.CheckErrorContains(t, archive.proveActivationState(t), "not supported")
+	testutil.RequireNoError(t, os.Rename(accountsPath+".moved", accountsPath))
+	archive.requireRebuiltStates(t)
 }

@@ -188,6 +188,7 @@ func (n *node) collectStorage(w *metricWriter) {
 	stats := n.ledger.GetStats()
 	writeMetric(w, "earliest_height", "Lowest height from which the node holds every block.", n.store.GetEarliestHeight())
 	writeMetric(w, "archive_missing_blocks", "Blocks in the gaps of an archive; 0 on other nodes.", n.store.ListMissingHeights().CountHeights())
+	writeMetric(w, "archive_missing_states", "Blocks whose account states an archive has yet to rebuild; 0 on other nodes.", n.payments.ListMissingStates().CountHeights())
 	writeMetric(w, "block_file_repairs_total", "Block files that were found damaged or missing.", n.store.GetRepairCount())
 	writeMetric(w, "executed_height", "Highest block that the node has executed.", n.store.GetLastCommit().Height)
 	writeMetric(w, "disk_cap_bytes", "Configured limit on the data directory.", n.home.Config.Storage.DiskCap)

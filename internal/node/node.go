@@ -201,7 +201,7 @@ func (n *node) openComponents(ctx context.Context) error {
 		return fmt.Errorf("api.listen_address: %w", err)
 	}
 	n.closeListenerAtExit(apiListener)
-	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.runScrubber, n.runStateMonitor, n.runSpendSubmitter, n.addressBook.runSaver, n.runEpochChecks)
+	n.services = append(n.services, n.runLoop, n.runCatchUpServer, n.runArchiveSources, n.payments.RunStateRebuild, n.runScrubber, n.runStateMonitor, n.runSpendSubmitter, n.addressBook.runSaver, n.runEpochChecks)
 	apiServer, err := n.newAPIServer()
 	if err != nil {
 		return err
@@ -271,8 +271,9 @@ func (n *node) openReplica(ctx context.Context) error {
 		Network: network, Ledger: n.ledger, Verifier: sigverify.NewRetaining(), FS: storage.OSFS{}, Directory: n.home.GetPath(home.IndexDirectory),
 		DiskCap: int64(settings.Storage.DiskCap), Archive: settings.Storage.Archive, Threshold: threshold, GetLimits: n.home.Epochs.GetLimits, Logger: n.logger,
 		OnPending: func() { sendSignal(n.pendingSignal) }, GetSourceHash: n.mesh.GetSourceHash,
-		OnPendingRead: func() { sendSignal(n.pendingSignal) }, ReplayHeapLimit: defaultHeapGoal,
+		OnPendingRead: func() { sendSignal(n.pendingSignal) }, ReplayHeapLimit: defaultHeapGoal, ArchiveHeights: settings.Storage.GetArchiveHeights(),
 	})
+	state.payments.Store(n.payments)
 	wrappedApplication := n.hooks.WrapApplication.wrapComponent(n.payments.GetApplication())
 	storeConfig := blockstore.Config{Observer: n.payments, ReservedBytes: n.getReservedBytes, UnopenedIndexBytes: n.payments.MeasureIndexFiles(), Logger: n.logger, CheckCanceled: ctx.Err}
 	storeConfig.ArchiveHeights = settings.Storage.GetArchiveHeights()

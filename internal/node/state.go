@@ -14,6 +14,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain/genesis"
 	"github.com/bulrush-network/bulrush/internal/crypto/sigverify"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/payments"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
@@ -34,6 +35,8 @@ type chainState struct {
 	logConversionBytes int64
 	// store is nil during the replay in openStore, whose blocks are durable already.
 	store atomic.Pointer[blockstore.Store]
+	// payments is set before the first block is executed, unless the node is offline.
+	payments atomic.Pointer[payments.Service]
 }
 
 // openState opens the ledger. The caller then calls openStore, which brings it up to date.
@@ -115,6 +118,9 @@ func (s *chainState) buildReplicaConfig(store *blockstore.Store, replicated appl
 }
 
 func (s *chainState) syncStore() error {
+	if service := s.payments.Load(); service != nil {
+		service.SyncSamples()
+	}
 	if store := s.store.Load(); store != nil {
 		return store.Sync()
 	}

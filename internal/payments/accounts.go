@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -87,25 +89,37 @@ func (s *Service) ProveEnclosingStates(_ context.Context, address chain.PublicKe
 	return earlier, later, s.translateLedgerError(err)
 }
 
-// FindStateSamples implements api.DataBackend.
-func (s *Service) FindStateSamples(context.Context, chain.PublicKey, chain.Height) (earlier, later api.AccountProof, _ error) {
-	return earlier, later, nil
-}
-
-func (s *Service) proveNearestStates(states []ledger.ProvableState, address chain.PublicKey, height chain.Height) (_, _ api.AccountProof, err error) {
-	var earlier, later ledger.AccountProof
+// proveNearestStates skips the states in which a full bucket prevents the proof that address is absent. It has no
+// entry up to such a state, so a more distant one adds only the entries after its creation.
+func (s *Service) proveNearestStates(states []ledger.ProvableState, address chain.PublicKey, height chain.Height) (earlier, later api.AccountProof, err error) {
+	proveState := func(index int) (api.AccountProof, error) {
+		if index == len(states) {
+			proved, err := s.config.Ledger.ProveAccount(address)
+			return api.AccountProof(proved), err
+		}
+		proved, err := s.config.Ledger.ProveAccountAt(states[index].Height, address)
+		return api.AccountProof(proved), err
+	}
 	index, isExact := slices.BinarySearchFunc(states, height, func(state ledger.ProvableState, height chain.Height) int { return cmp.Compare(state.Height, height) })
-	if index < len(states) {
-		later, err = s.config.Ledger.ProveAccountAt(states[index].Height, address)
-	} else {
-		later, err = s.config.Ledger.ProveAccount(address)
+	if later, err = proveState(index); isExact && err == nil {
+		return later, later, nil
+	} else if errors.Is(err, accountproof.ErrBucketFull) && height != 0 {
+		later, err = proveState(index + sort.Search(len(states)-index, func(distance int) bool {
+			_, err := proveState(index + distance)
+			return !errors.Is(err, accountproof.ErrBucketFull)
+		}))
 	}
-	if isExact {
-		earlier = later
-	} else if index > 0 && err == nil {
-		earlier, err = s.config.Ledger.ProveAccountAt(states[index-1].Height, address)
+	if err != nil || index == 0 {
+		return earlier, later, err
 	}
-	return api.AccountProof(earlier), api.AccountProof(later), err
+	if earlier, err = proveState(index - 1); errors.Is(err, accountproof.ErrBucketFull) {
+		earlier, err = proveState(0)
+	}
+	if errors.Is(err, accountproof.ErrBucketFull) {
+		// A history needs no earlier state, since its count starts at 0.
+		return api.AccountProof{}, later, nil
+	}
+	return earlier, later, err
 }
 
 // translateLedgerError returns an *api.UnavailableError if err follows from the node's state, and otherwise err.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"runtime/pprof"
 	"slices"
@@ -22,7 +23,12 @@ import (
 // from the signature check: decoding, execution, the block store, the index, flushes
 // and garbage collection. One operation is one block; run it with -benchtime 2100x.
 // A CPU profile has the label phase=measured.
-func BenchmarkFollower(b *testing.B) {
+func BenchmarkFollower(b *testing.B) { measureFollower(b, false) }
+
+// BenchmarkArchive is BenchmarkFollower with the account index and the samples.
+func BenchmarkArchive(b *testing.B) { measureFollower(b, true) }
+
+func measureFollower(b *testing.B, isArchive bool) {
 	const blockSize = 1500
 	for _, accountCount := range []int{1_000_000, 10_000_000} {
 		b.Run(fmt.Sprintf("accounts=%dM", accountCount/1_000_000), func(b *testing.B) {
@@ -32,7 +38,7 @@ func BenchmarkFollower(b *testing.B) {
 			runtime.GC()
 			pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("phase", "measured")))
 			defer pprof.SetGoroutineLabels(context.Background())
-			node := &testNode{tb: b, Service: New(Config{Network: network, Ledger: state, Verifier: verifier, FS: storage.OSFS{}, Directory: b.TempDir(), DiskCap: 8 << 30})}
+			node := &testNode{tb: b, Service: New(Config{Network: network, Ledger: state, Verifier: verifier, FS: storage.OSFS{}, Directory: b.TempDir(), DiskCap: 8 << 30, Archive: isArchive})}
 			store, err := executor.OpenStore(node.GetApplication(), blockstore.Config{
 				FS: storage.OSFS{}, Directory: b.TempDir(), Network: network, DiskCap: 8 << 30, Observer: node.Service,
 			})
@@ -57,6 +63,8 @@ func BenchmarkFollower(b *testing.B) {
 			b.ReportMetric(float64(testutil.GetProcessTime(b)-startTime)/float64(b.N*blockSize), "cpu-ns/transfer")
 			slices.Sort(durations)
 			b.ReportMetric(float64(durations[b.N*99/100].Microseconds()), "p99-µs/block")
+			sampleBytes := storage.MeasureDirectory(storage.OSFS{}, filepath.Join(node.config.Directory, sampleDirectory))
+			b.ReportMetric(float64(sampleBytes)/float64(b.N*blockSize), "sample-B/transfer")
 		})
 	}
 }

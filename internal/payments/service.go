@@ -31,6 +31,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
 	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/notify"
+	"github.com/bulrush-network/bulrush/internal/payments/samplestore"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
@@ -63,8 +64,9 @@ type Config struct {
 	FS        storage.FS
 	Directory string
 	DiskCap   int64
-	// Archive adds the index of each account's transfers.
-	Archive bool
+	// Archive adds the index of each account's transfers, and the samples of its states at ArchiveHeights. A Last of 0 is no limit.
+	Archive        bool
+	ArchiveHeights chain.HeightRange
 	// ReplayHeapLimit is the heap size in bytes above which executing or indexing stored blocks waits for a garbage collection. 0 disables that.
 	ReplayHeapLimit uint64
 	// Threshold is the threshold that account reads and account histories wait for.
@@ -117,6 +119,9 @@ type Service struct {
 	expiryProver                *expiry.Prover
 	// sealStore has the seals, and outcomeStore the outcome trees of the latest large blocks.
 	sealStore, outcomeStore *chunkstore.Store
+	// sampleStore is nil unless the node is an archive. sampleWriter takes the blocks of Execute.
+	sampleStore  *samplestore.Store
+	sampleWriter *samplestore.Writer
 	// prunedGaps are the gaps of the block store at the last pruning of those two.
 	prunedGaps  atomic.Pointer[chain.HeightRanges]
 	settlements *settlementQueue
@@ -211,6 +216,7 @@ func New(config Config) *Service {
 	service.waiters = newWaiterSet(service.report.Load)
 	service.settlements = newSettlementQueue(service.settleTransfers)
 	service.openChunkStores()
+	service.openSampleStore()
 	return service
 }
 
@@ -230,8 +236,7 @@ func (s *Service) Start(store *blockstore.Store) (err error) {
 		if s.accountIndex, err = s.openIndex("accounts", s.visitAddresses); err != nil {
 			return errors.Join(err, s.Close())
 		}
-	} else if err := storage.RemoveFiles(s.config.FS, filepath.Join(s.config.Directory, "accounts")); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		// The index of a former archive would stay outside the disk cap.
+	} else if err := s.removeArchiveFiles(); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	s.pruneChunkStores()
@@ -294,6 +299,9 @@ func (s *Service) Close() (err error) {
 	}
 	s.sealStore.Close()
 	s.outcomeStore.Close()
+	if s.sampleWriter != nil {
+		s.sampleWriter.Close()
+	}
 	s.forEachIndex(func(index *blockindex.Index) { err = errors.Join(err, index.Close()) })
 	return err
 }
@@ -347,6 +355,7 @@ func (a *paymentApplication) Execute(block *chain.Block, payload application.Pay
 	}
 	a.service.recentBlocks.putBlock(ordered)
 	a.service.storeRecords(ordered, sealStart)
+	a.service.storeSamples(&commit)
 	return commit, outcomes, nil
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -57,10 +58,11 @@ func (c *catalog) getNewest() *storedState {
 	return c.states[len(c.states)-1].storedState
 }
 
-func (c *catalog) addState(newest *storedState) {
+func (c *catalog) addState(added *storedState) {
 	c.lock.Lock()
 	defer c.lock.Unlock()
-	c.states = append(c.states, &catalogEntry{storedState: newest})
+	position := sort.Search(len(c.states), func(index int) bool { return c.states[index].getHeight() > added.getHeight() })
+	c.states = slices.Insert(c.states, position, &catalogEntry{storedState: added})
 	c.updateFileBytes()
 }
 
@@ -83,6 +85,9 @@ func (c *catalog) isNeededForRecovery(entry *catalogEntry) bool {
 	return entry == newest || c.isSnapshotHeight(height) && (age < 2 || isBeingRead || height == newest.manifest.checkpointSnapshotHeight)
 }
 
+// getDay returns the UTC day of the block time of commit.
+func getDay(commit *chain.Commit) uint64 { return commit.Time.ToSeconds() / secondsPerDay }
+
 // removeObsolete removes and returns the states that are no longer kept.
 func (c *catalog) removeObsolete() (obsolete []*storedState) {
 	c.lock.Lock()
@@ -92,7 +97,7 @@ func (c *catalog) removeObsolete() (obsolete []*storedState) {
 	roots := c.states[len(c.states)-1].manifest.roots
 	for _, entry := range c.states {
 		commit := &entry.manifest.commit
-		day := commit.Time.ToSeconds() / secondsPerDay
+		day := getDay(commit)
 		isFirstOfDay := commit.IsExtended && c.isSnapshotHeight(commit.Height) && day >= nextDay
 		if isFirstOfDay {
 			nextDay = day + 1

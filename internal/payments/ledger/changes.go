@@ -24,6 +24,9 @@ type changeSet struct {
 	// laterPositions has the position of each other index.
 	laterPositions map[AccountIndex]int
 
+	// sampledIndexes has the accounts whose entry counts have reached a sample. It can list one twice.
+	sampledIndexes []AccountIndex
+
 	newAddresses []chain.PublicKey
 	newIndexes   map[chain.PublicKey]AccountIndex
 }

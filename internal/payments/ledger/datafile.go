@@ -96,7 +96,10 @@ func (s *store) mapDataFile(f *dataFile) error {
 // mapSharedFiles maps those of files that no other state has mapped.
 func (s *store) mapSharedFiles(files []*dataFile) error {
 	for _, f := range files {
-		if mapped := s.mappedFiles[f.getName()]; mapped != nil {
+		s.mappingLock.RLock()
+		mapped := s.mappedFiles[f.getName()]
+		s.mappingLock.RUnlock()
+		if mapped != nil {
 			*f = *mapped
 		} else if err := s.mapDataFile(f); err != nil {
 			return err

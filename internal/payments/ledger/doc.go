@@ -23,6 +23,7 @@
 //   - changes-ID: one level of the recent changes. Bytes: 21 per account, 37 more per new one.
 //   - head-HEIGHT, layout-ID: a commit, its roots, files and chunk hashes. Bytes: 3,000 per million accounts.
 //   - address-set: a cache of the address set. Bytes: up to 2 MiB.
+//   - import-*: the files of an earlier state, while ImportState copies them.
 //   - restore-*: a snapshot being downloaded. Bytes: 16.5 per account, 32 per id.
 //
 // # Flushes
@@ -50,7 +51,7 @@
 // fail, and at the next block the node logs the damage, renames the files to damaged-* and rebuilds from
 // its blocks and peers. It deletes those files once it has their height again. More damage within an hour stops the
 // node, as does a disk cap without room for both ledgers. Damage that only earlier states see costs only those. A
-// rebuilt ledger has only the daily snapshots that it executes again.
+// rebuilt ledger has only the daily snapshots that it executes again, or that ImportState copies from a second one.
 //
 // The first release's files addresses and state-HEIGHT are converted at the first start, which needs 100 bytes of free
 // disk per account and resumes after an interruption. The directory state-18446744073709551615 then makes that release

@@ -95,10 +95,15 @@ func (l *Ledger) buildProof(height chain.Height, prove func(*accountproof.State)
 	if err == nil {
 		encoded, err = prove(state)
 	}
+	return encoded, classifyProofError(err)
+}
+
+// classifyProofError wraps ErrProofUnavailable around an error for a missing part of a state.
+func classifyProofError(err error) error {
 	if errors.Is(err, application.ErrSnapshotUnavailable) || errors.Is(err, accountproof.ErrChangesUnknown) {
-		return nil, fmt.Errorf("%w: %w", ErrProofUnavailable, err)
+		return fmt.Errorf("%w: %w", ErrProofUnavailable, err)
 	}
-	return encoded, err
+	return err
 }
 
 func (l *Ledger) openProvableState(height chain.Height) (*accountproof.State, error) {

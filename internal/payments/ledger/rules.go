@@ -66,9 +66,7 @@ func (v *blockView) creditFees(outcomes []byte) {
 
 // creditAccount adds amount and one history entry to the account at position in v.changes.
 func (v *blockView) creditAccount(position int, amount uint64) {
-	credited := v.changes.changeRecord(position)
-	credited.balance += amount
-	credited.addEntry()
+	v.changes.countEntry(position).balance += amount
 }
 
 // isOrderable reports whether the block's time, the fee and the replay set permit the entry with number.
@@ -103,13 +101,12 @@ func (v *blockView) applyEntry(number int, entry *Entry) transfer.Outcome {
 		return Dropped
 	}
 	outcome, recipientPosition := v.decideOutcome(number, entry, spendable-fee)
-	sender := v.changes.changeRecord(senderPosition)
+	sender := v.changes.countEntry(senderPosition)
 	if outcome == transfer.Applied && recipientPosition != senderPosition {
 		v.creditAccount(recipientPosition, entry.Amount)
 		sender.balance -= entry.Amount
 	}
 	sender.balance -= fee
-	sender.addEntry()
 	v.replay.AddKey(number)
 	return outcome
 }

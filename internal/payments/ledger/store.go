@@ -48,7 +48,7 @@ func (s *storedState) getHeadName() string { return formatHeightName(headFilePre
 //  1. Bytes that a head refers to are never overwritten, so a crash leaves every state intact.
 //  2. A file and its directory entry are durable before a head refers to it.
 //  3. The removal of a head is durable before its files are removed.
-//  4. One goroutine at a time adds and removes states.
+//  4. One goroutine at a time adds the newest state and removes states. Another may add earlier ones, under removalLock.
 type store struct {
 	directory
 	limits       limits
@@ -68,6 +68,9 @@ type store struct {
 	mappingLock sync.RWMutex
 	// mappedFiles is nil once the store is closed.
 	mappedFiles map[string]*dataFile
+
+	// removalLock keeps the files of the catalog's states from being removed.
+	removalLock sync.Mutex
 
 	// isRestoring protects the restore files, and restoreBytes is the space reserved for them.
 	isRestoring  atomic.Bool
@@ -250,6 +253,8 @@ func (s *store) removeObsoleteStates() error {
 	if err := s.removeReplacedFiles(); err != nil {
 		return err
 	}
+	s.removalLock.Lock()
+	defer s.removalLock.Unlock()
 	obsolete := s.catalog.removeObsolete()
 	if len(obsolete) == 0 {
 		return nil
@@ -283,7 +288,7 @@ func (s *store) removeObsoleteStates() error {
 // removeUnusedFiles removes what an interrupted flush or removal left behind.
 func (s *store) removeUnusedFiles() error {
 	isUsed := s.catalog.listFileNames()
-	prefixes := []string{headFilePrefix, layoutFilePrefix, baseFilePrefix, deltaFilePrefix, indexFilePrefix, replayFilePrefix, changesFilePrefix}
+	prefixes := []string{headFilePrefix, layoutFilePrefix, baseFilePrefix, deltaFilePrefix, indexFilePrefix, replayFilePrefix, changesFilePrefix, importFilePrefix}
 	return s.removeMatching(func(name string) bool {
 		hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
 		return !isUsed[name] && slices.ContainsFunc(prefixes, hasPrefix)

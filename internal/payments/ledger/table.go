@@ -64,6 +64,8 @@ type accountTable struct {
 	replayUpdateTotals     replayUpdateTotals
 	// recent is nil before the first block of rules version 2.
 	recent *recentChanges
+	// sampledIndexes are those of the block at height, if this process has executed it.
+	sampledIndexes []AccountIndex
 }
 
 // loadAccountTable reads the attachments of state, but none of its accounts.
@@ -190,6 +192,7 @@ func (t *accountTable) applyChanges(changes *changeSet, entryCount int, blockTim
 		}
 		active.records.setRecord(index, changes.records[position])
 	}
+	t.sampledIndexes = changes.sampledIndexes
 	active.entryCount += entryCount
 	active.blockCount++
 }

@@ -13,6 +13,9 @@ import (
 // ErrChangesUnknown reports that a proof needs a level of which only the roots are known.
 var ErrChangesUnknown = errors.New("the changes since the committed snapshot are not all known")
 
+// ErrBucketFull reports that the proof of an absent address would exceed MaxSize.
+var ErrBucketFull = errors.New("the address has no account, and its bucket is too large to prove that")
+
 // noChanges has no entries, for the proof of a stored state.
 var noChanges = new(Changes)
 
@@ -71,7 +74,7 @@ func (s *State) proveAccount(header []byte, changes *Changes, address chain.Publ
 		w.proveRecord(s, changes, index)
 	}
 	if len(w.encoded) > MaxSize {
-		w.recordError(fmt.Errorf("the proof has %d bytes, expected at most %d", len(w.encoded), MaxSize))
+		w.recordError(fmt.Errorf("%w: the proof has %d bytes, expected at most %d", ErrBucketFull, len(w.encoded), MaxSize))
 	}
 	if w.err != nil {
 		return nil, w.err

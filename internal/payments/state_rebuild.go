@@ -1,0 +1,199 @@
+package payments
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/samplestore"
+	"github.com/bulrush-network/bulrush/internal/payments/throttle"
+	"github.com/bulrush-network/bulrush/internal/storage"
+)
+
+const (
+	// pastLedgerDirectory holds the second ledger of a rebuild, which a restart resumes.
+	pastLedgerDirectory = "past-ledger"
+	// rebuildCheckInterval is the time between two searches for missing states. Failures double it, up to maxRebuildDelay.
+	rebuildCheckInterval = 500 * time.Millisecond
+	maxRebuildDelay      = 10 * time.Minute
+)
+
+var errOtherCommit = errors.New("the result differs from the stored commit")
+
+// ListMissingStates returns the heights of the archive's range whose samples are missing, and the block after a missing
+// activation state. It omits the samples that only blocks below the range could rebuild.
+func (s *Service) ListMissingStates() chain.HeightRanges {
+	activationHeight, isActivated := s.config.Ledger.GetActivationHeight()
+	if s.sampleStore == nil || !isActivated {
+		return nil
+	}
+	archived, first := s.store.GetArchiveRange(), activationHeight+1
+	var missing chain.HeightRanges
+	for _, gap := range s.sampleStore.ListGaps(chain.HeightRange{First: max(first, archived.First), Last: min(s.store.GetLastCommit().Height, archived.Last)}) {
+		if s.config.Ledger.FindReplayStart(gap.First)+1 >= archived.First || s.hasBlocksToRebuild(gap.First) {
+			missing = append(missing, gap)
+		}
+	}
+	firstBlock := chain.HeightRange{First: first, Last: first}
+	if _, isMissing := s.config.Ledger.FindMissingActivationState(); isMissing && s.store.OverlapsArchive(firstBlock) && !missing.Contains(first) {
+		missing = slices.Insert(missing, 0, firstBlock)
+	}
+	return missing
+}
+
+// hasBlocksToRebuild reports whether the store has every block from a stored state up to height.
+func (s *Service) hasBlocksToRebuild(height chain.Height) bool {
+	return len(s.store.ListGaps().Clip(s.config.Ledger.FindReplayStart(height)+1, height)) == 0
+}
+
+// RunStateRebuild executes the stored blocks of ListMissingStates again, in a second ledger, until ctx ends. That restores
+// their samples, their daily snapshots and the activation state. It uses about half of one core. It may follow Start.
+func (s *Service) RunStateRebuild(ctx context.Context) error {
+	if s.sampleStore == nil {
+		return nil
+	}
+	rebuild := s.newStateRebuild()
+	defer rebuild.writer.Close()
+	defer rebuild.closeLedger()
+	for delay := rebuildCheckInterval; ; {
+		if err := rebuild.rebuildMissingStates(ctx); err == nil {
+			delay = rebuildCheckInterval
+		} else if ctx.Err() == nil {
+			delay = min(2*delay, maxRebuildDelay)
+			s.config.Logger.Warn("cannot rebuild the archive's past states", "error", errors.Join(err, rebuild.recoverFromError(err)), "retry_in", delay)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(delay):
+		}
+	}
+}
+
+type stateRebuild struct {
+	*Service
+	directory string
+	writer    *samplestore.Writer
+	// past is nil between rebuilds. hasFiles is false if directory is known to be empty.
+	past     *ledger.Ledger
+	hasFiles bool
+	// startsAtGenesis is set after a failure that a damaged start state may have caused.
+	startsAtGenesis bool
+}
+
+func (s *Service) newStateRebuild() *stateRebuild {
+	return &stateRebuild{Service: s, directory: filepath.Join(s.config.Directory, pastLedgerDirectory), writer: s.sampleStore.NewWriter(), hasFiles: true}
+}
+
+// rebuildMissingStates returns once no state is missing, or each needs a block that the store lacks.
+func (r *stateRebuild) rebuildMissingStates(ctx context.Context) error {
+	for {
+		missing := r.ListMissingStates()
+		if len(missing) == 0 {
+			if r.past != nil {
+				r.config.Logger.Info("rebuilt the archive's past states", "height", r.past.GetLastCommit().Height)
+			}
+			r.startsAtGenesis = false
+			return r.removeLedger()
+		}
+		index := slices.IndexFunc(missing, func(gap chain.HeightRange) bool { return r.hasBlocksToRebuild(gap.First) })
+		if index < 0 {
+			return nil
+		}
+		if err := r.rebuildGap(ctx, missing[index]); err != nil {
+			return err
+		} else if height := missing[index].First; r.ListMissingStates().Contains(height) {
+			return fmt.Errorf("the states at height %d were not stored", height)
+		}
+	}
+}
+
+func (r *stateRebuild) rebuildGap(ctx context.Context, gap chain.HeightRange) (err error) {
+	starts := chain.HeightRange{First: r.config.Ledger.FindReplayStart(gap.First), Last: gap.First - 1}
+	if r.startsAtGenesis && len(r.store.ListGaps().Clip(1, gap.First)) == 0 {
+		starts.First = 0
+	}
+	if r.past == nil || r.past.GetLastCommit().Height < starts.First || r.past.GetLastCommit().Height > starts.Last {
+		r.closeLedger()
+		r.hasFiles = true
+		if r.past, err = r.config.Ledger.OpenPastLedger(ctx, r.directory, starts, func() error { r.writer.Sync(); return nil }); err != nil {
+			return err
+		}
+		r.config.Logger.Info("rebuilding the archive's past states", "from_height", r.past.GetLastCommit().Height+1, "to_height", gap.Last)
+	}
+	if missingBlocks, found := r.store.ListGaps().FindNext(gap.First); found {
+		gap.Last = min(gap.Last, max(missingBlocks.First-1, gap.First))
+	}
+	for limiter := throttle.New(ctx); r.past.GetLastCommit().Height < gap.Last && err == nil; {
+		if err = r.executeNextBlock(ctx, gap.First); err == nil {
+			err = limiter.YieldProcessor()
+		}
+	}
+	return err
+}
+
+// executeNextBlock also imports the state before the block, and writes the block's samples if it is not below firstMissingHeight.
+func (r *stateRebuild) executeNextBlock(ctx context.Context, firstMissingHeight chain.Height) error {
+	parent := r.past.GetLastCommit()
+	if r.config.Ledger.LacksProvableState(&parent) {
+		if err := r.config.Ledger.ImportState(ctx, r.past); err != nil {
+			return fmt.Errorf("import the state at height %d: %w", parent.Height, err)
+		}
+	}
+	r.limitReplayHeap()
+	record, err := r.store.ReadRecord(parent.Height + 1)
+	if err != nil {
+		return fmt.Errorf("read block %d: %w", parent.Height+1, err)
+	}
+	payload, err := r.past.DecodePayload(record.Payload)
+	if err != nil {
+		return fmt.Errorf("decode block %d: %w", parent.Height+1, err)
+	}
+	defer payload.(*ledger.Payload).Release()
+	payload.AdoptCommit(&record.Commit)
+	commit, _, err := r.past.Execute(record.Block, payload)
+	if err == nil && commit != record.Commit {
+		err = errOtherCommit
+	} else if err == nil && commit.Height >= firstMissingHeight {
+		err = writeSamples(r.writer, r.past, commit.Height)
+	}
+	if err != nil {
+		return fmt.Errorf("execute block %d: %w", parent.Height+1, err)
+	}
+	return nil
+}
+
+// recoverFromError keeps the progress, unless cause shows that the second ledger is unusable.
+func (r *stateRebuild) recoverFromError(cause error) error {
+	r.closeLedger()
+	if !errors.Is(cause, ledger.ErrCorrupt) && !errors.Is(cause, ledger.ErrProofUnavailable) && !errors.Is(cause, errOtherCommit) {
+		return nil
+	}
+	r.startsAtGenesis = !errors.Is(cause, ledger.ErrProofUnavailable)
+	return r.removeLedger()
+}
+
+func (r *stateRebuild) closeLedger() {
+	if r.past != nil {
+		_ = r.past.Close() // The next opening continues from the last complete flush.
+		r.past = nil
+	}
+}
+
+func (r *stateRebuild) removeLedger() error {
+	if r.closeLedger(); !r.hasFiles {
+		return nil
+	}
+	r.writer.Sync()
+	if err := storage.RemoveFiles(r.config.FS, r.directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	r.hasFiles = false
+	return nil
+}
