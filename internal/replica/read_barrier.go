@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 )
 
 // readBarrier keeps a starting validator from reporting a state that is older than its start.
@@ -19,7 +20,7 @@ import (
 // a quorum had voted for that block, so the barrier then uses the heights of the peers' votes. That holds
 // in standby mode too, because the connections of the lost process can outlive it.
 //
-// Only the home that owns a key's lease knows that key's votes, so no other response counts.
+// Only the home that owns a key's lease knows that key's votes, so no other response counts. That may be another home of this key.
 //
 // An observer's barrier is the height in its log. Without a log it relies on the barriers of its peers.
 type readBarrier struct {
@@ -70,7 +71,7 @@ func (r *Replica) updateReadBarrier() {
 	if !r.barrier.hasLostData && (r.ownsLatestLease() || r.standby.isActive) {
 		claims = append(claims, claim{r.barrier.loggedHeight, r.validators.Weights[r.self]})
 	}
-	for index, response := range r.startup.responses {
+	for index, response := range r.listBarrierResponses() {
 		if response == nil || response.HasLostData {
 			continue
 		}
@@ -92,13 +93,33 @@ func (r *Replica) updateReadBarrier() {
 	}
 }
 
+// listBarrierResponses is indexed by validator. The own key has one only after a loss of data, when the log does not stand for it.
+func (r *Replica) listBarrierResponses() []*startupResponse {
+	if !r.barrier.hasLostData || r.startup.ownHolderResponse == nil {
+		return r.startup.responses
+	}
+	responses := slices.Clone(r.startup.responses)
+	responses[r.self] = r.startup.ownHolderResponse
+	return responses
+}
+
+// handleOwnHolderResponse takes a fresh start-up response that another process of this key has signed.
+func (r *Replica) handleOwnHolderResponse(encoded []byte) {
+	era, message, err := wire.Decode(r.config.Network, encoded)
+	response, isResponse := message.(*wire.StartupResponse)
+	if held := r.startup.ownHolderResponse; err == nil && isResponse && (held == nil || held.HasLostData) {
+		r.startup.ownHolderResponse = &startupResponse{response, era}
+		r.updateReadBarrier()
+	}
+}
+
 // markSupersededResponses makes a validator that has lost data repeat its query to the peers whose leases have changed
 // since the eras of their responses. Such a peer may be a former holder that is cut off from its successor.
 func (r *Replica) markSupersededResponses() {
 	if !r.barrier.hasLostData || r.recovery.hasCaughtUp {
 		return
 	}
-	for index, response := range r.startup.responses {
+	for index, response := range r.listBarrierResponses() {
 		if response != nil && !response.HasLostData && r.hasLaterLease(chain.ValidatorIndex(index), response.era) {
 			response.MarkAsStandby()
 			r.startup.repeatAt = min(r.startup.repeatAt, r.now+r.getStartupQueryInterval())

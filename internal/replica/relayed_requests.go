@@ -17,7 +17,8 @@ import (
 //
 //	KindRelayedMessage (1) signature (64) source (2) target (2) nonce (8) request time (8) inner message
 //
-// The nonce and the time are the requester's, and the response repeats them.
+// The nonce and the time are the requester's, and the response repeats them. From rules version 3 on, the source may equal
+// the target: a standby that has lost data queries the holder of its own key, to which it has no connection.
 const (
 	// KindRelayedMessage is the first byte of such a request or response.
 	KindRelayedMessage = transport.FirstOptionalKind + 40
@@ -66,8 +67,8 @@ func decodeRelayedMessage(validators *chain.ValidatorSet, encoded []byte) (*rela
 	if maxBytes := maxRelayedBaseBytes + binary.MaxVarintLen32*validators.Len(); len(decoded.inner) == 0 || len(decoded.inner) > maxBytes {
 		reader.Failf("relayed message has %d inner bytes, expected 1 to %d", len(decoded.inner), maxBytes)
 	}
-	if decoded.source == decoded.target {
-		reader.Failf("relayed message has validator %d as its source and its target", decoded.source)
+	if decoded.source == decoded.target && reader.Err() == nil && decoded.inner[0] != wire.KindStartupQuery && decoded.inner[0] != wire.KindStartupResponse {
+		reader.Failf("relayed message of kind %d has validator %d as its source and its target", decoded.inner[0], decoded.source)
 	}
 	return decoded, reader.Finish()
 }
@@ -95,6 +96,9 @@ func (r *Replica) relayRequest(request []byte, isTarget func(chain.ValidatorInde
 			relays = append(relays, peer)
 		}
 	}
+	if isStandbyQuery && r.barrier.hasLostData && r.allowsQueryToOwnHolder() {
+		targets = append(targets, r.self)
+	}
 	// A connection to a target may be dead, so the other peers are preferred.
 	if responsive := slices.DeleteFunc(slices.Clone(relays), isTarget); len(responsive) != 0 {
 		relays = responsive
@@ -107,6 +111,11 @@ func (r *Replica) relayRequest(request []byte, isTarget func(chain.ValidatorInde
 			r.sendRelayedMessage(&relayedMessage{relay: relay, target: target, nonce: r.startup.nonce, requestedAt: r.now, inner: request})
 		}
 	}
+}
+
+// allowsQueryToOwnHolder reports whether no voting holder penalizes the relay of a message with equal source and target.
+func (r *Replica) allowsQueryToOwnHolder() bool {
+	return r.config.Network.GetEraStart(r.getProvenCheckpoint()).Rules >= chain.RulesVersion3
 }
 
 // sampleTargets shuffles targets, and returns at most maxRelayedRequestCount of them.
@@ -162,7 +171,7 @@ func (r *Replica) handleStandbyRelayedMessage(peer transport.PeerID, encoded []b
 // forwardRelayedMessage sends encoded to the standby whose query it responds to, or else to the target's validator connection.
 func (r *Replica) forwardRelayedMessage(message *relayedMessage, encoded []byte) {
 	index := slices.IndexFunc(r.standby.relayRoutes, func(route relayRoute) bool {
-		if route.nonce != message.nonce {
+		if route.nonce != message.nonce || message.inner[0] == wire.KindStartupQuery {
 			return false
 		}
 		validator, isStandby := r.config.Connections.FindStandbyValidator(route.peer)
@@ -170,6 +179,7 @@ func (r *Replica) forwardRelayedMessage(message *relayedMessage, encoded []byte)
 	})
 	switch {
 	case index < 0 && !r.isConnected(message.target):
+	case message.source == message.target && !r.allowsQueryToOwnHolder():
 	case !r.relayLimiter.tryCharge(r.now, message.source, roleForwardedSource):
 	case !r.relayLimiter.tryChargeShared(r.now, message.target, roleForwardedTarget, message.source):
 	case index < 0:
@@ -193,11 +203,15 @@ func (r *Replica) deliverRelayedMessage(peer chain.ValidatorIndex, message *rela
 func (r *Replica) handleVerifiedRelayedMessage(message *relayedMessage) {
 	isFresh := message.nonce == r.startup.nonce && message.requestedAt <= r.now && message.requestedAt >= r.now-maxRelayedResponseAge
 	switch kind := message.inner[0]; {
+	case kind == wire.KindStartupQuery && message.source == r.self && message.nonce == r.startup.nonce:
+		// The relay has returned the query of this process.
 	case kind == wire.KindStartupQuery || kind == kindInventoryRequest:
 		if r.relayLimiter.tryChargeShared(r.now, message.source, roleRequester, message.relay) {
 			r.handleRelayedRequest(message)
 		}
 	case !isFresh:
+	case message.source == r.self:
+		r.handleOwnHolderResponse(message.inner)
 	case kind == wire.KindStartupResponse:
 		r.handleValidatorMessage(message.source, message.inner)
 	case kind == kindInventoryResponse:

@@ -53,6 +53,8 @@ type startupQuery struct {
 	relayAt time.Duration
 	// responses holds each peer's first response, or nil. One with HasLostData gives way to the next.
 	responses []*startupResponse
+	// ownHolderResponse is that of another process of this key, or nil. It counts only toward the read barrier.
+	ownHolderResponse *startupResponse
 	// provenEra is the proven era at startupComplete.
 	provenEra chain.Era
 	formation meshFormation
