@@ -65,6 +65,11 @@ func (r *Replica) updateReadBarrier() {
 		height chain.Height
 		weight chain.Weight
 	}
+	if network := r.config.Network; network.IsHalted {
+		// No process can have reported a later block.
+		r.barrier.height = network.FirstHeight - 1
+		return
+	}
 	r.markSupersededResponses()
 	claims := make([]claim, 0, len(r.startup.responses))
 	// Beside its holder, a standby relies on its log as an observer does.

@@ -11,6 +11,7 @@
 A restored disk image whose lease had moved could then not be told from an intact home, and used an observer's check. An independent test restored one beside two standbys just after a partition, and got an older balance with `is_current` for 2 s, in 5 of 5 runs. A wrong answer is worse than the wait.
 
 **Fix.** The home still assumes a loss. But its barrier now counts the holder of its own key, which completes the chain's quorum. It relays its start-up query to that process, and the response counts as any holder's does. The image beside two standbys reaches no such process, and still refuses.
+On a halted chain, the barrier is the last block, and needs no response.
 
 **Not chosen.** A confirmed read index reaches that holder too, but states only the votes for blocks with transfers. The final height could then fall over empty blocks.
 
