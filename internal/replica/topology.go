@@ -66,7 +66,13 @@ func (r *Replica) measureDistances() {
 	}
 }
 
-func (h host) GetRoundTrip() time.Duration { return h.distances.medianRoundTrip }
+func (h host) GetRoundTrip() time.Duration {
+	// A validator that is a quorum alone needs the value for a change, and may send no unit to a collector, which would measure it.
+	if len(h.changes.pending) != 0 {
+		h.measureDistances()
+	}
+	return h.distances.medianRoundTrip
+}
 
 // announceDistances precedes a unit for collector, so that both travel in one packet.
 func (r *Replica) announceDistances(collector chain.ValidatorIndex) {

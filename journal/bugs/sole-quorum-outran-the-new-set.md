@@ -9,3 +9,5 @@
 **Cost.** Such a chain runs at the pace of an ordinary one while a change is pending.
 
 **Test.** `TestChangeAppliesAlthoughTheNewSetLags`.
+
+Seed 136 of the wider suite (five validators) showed a remainder. A new epoch resets the measured round trips, and only a unit for a collector or a broadcast measured them again. A validator that led every round sent neither. A pending change now causes the measurement (`TestSoleQuorumAwaitsItsPeersForASecondChange`).

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
@@ -215,4 +216,18 @@ func TestChangeCountsNoFailedValidatorInItsLastActiveRound(t *testing.T) {
 		}
 		requireNoChange(t, scenario, checkTime, func(r *run) { r.runAt(10*time.Second, func() { r.submitAcceptedRemoval(t, 0, 1, 2, 3, 4) }) })
 	}
+}
+
+// The first change resets the measured round trips. The heavy validator then leads every round of eras that are shorter than two round trips.
+func TestSoleQuorumAwaitsItsPeersForASecondChange(t *testing.T) {
+	t.Parallel()
+	scenario := newDefaultTimingScenario(1, 5)
+	scenario.Parameters.EraRounds, scenario.SubmitInterval, scenario.StopsAtResumption = 8, 0, false
+	for index := range scenario.Nodes {
+		scenario.Nodes[index].Latency = 25 * time.Millisecond
+	}
+	scenario.Nodes[0].Weight = 200
+	scenario.AddChange(Change{Kind: membership.SetParameter, Name: "era_rounds", Value: 4})
+	scenario.AddChange(Change{Kind: membership.SetWeight, Nodes: []int{0}, Value: 1})
+	requireEpoch(t, runChecked(t, scenario), 2)
 }
