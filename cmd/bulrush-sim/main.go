@@ -29,7 +29,7 @@ var generators = map[string]func(seed uint64, validatorCount int) *sim.Scenario{
 	"streaming":   sim.GenerateStreamingScenario,
 	"attacks":     sim.GenerateAttackScenario,
 	"hostile-mix": sim.GenerateHostileMix,
-	"changes":     sim.GenerateChanges,
+	"changes":     sim.GenerateChangesWithHomes,
 	"deep-forks":  sim.GenerateDeepForks,
 }
 

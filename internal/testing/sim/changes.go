@@ -54,6 +54,8 @@ type changeRecord struct {
 	// pendingChange is the signed form of the next change in pendingEpoch, or nil.
 	pendingChange *membership.Change
 	pendingEpoch  chain.Epoch
+	// finalRefusal is nil unless a node has excluded pendingChange for good.
+	finalRefusal error
 }
 
 // createKey gives the node the key that it uses once the chain has it. An observer's first key is that key too.
@@ -144,6 +146,9 @@ func (r *run) keepsQuorum(change *membership.Change) bool {
 // advanceChanges submits the next change to a random honest node, until all are applied or skipped.
 func (r *run) advanceChanges() {
 	if r.pendingChange != nil && r.latest.Epoch > r.pendingEpoch {
+		if r.finalRefusal != nil && r.scenario.script == nil {
+			r.recordViolation(CheckRefusal, "a change has applied after the error: %v", r.finalRefusal)
+		}
 		r.result.FaultCounts[FaultKind(r.scenario.Changes[r.finishedChangeCount].Kind)]++
 		r.pendingChange, r.finishedChangeCount = nil, r.finishedChangeCount+1
 	}
@@ -156,7 +161,7 @@ func (r *run) advanceChanges() {
 		return
 	}
 	if r.pendingChange == nil {
-		r.pendingChange, r.pendingEpoch = r.buildChange(next), r.latest.Epoch
+		r.pendingChange, r.pendingEpoch, r.finalRefusal = r.buildChange(next), r.latest.Epoch, nil
 		if r.pendingChange == nil || !r.keepsQuorum(r.pendingChange) {
 			r.pendingChange, r.finishedChangeCount = nil, r.finishedChangeCount+1
 			return
@@ -166,8 +171,13 @@ func (r *run) advanceChanges() {
 		err := entry.replica.SubmitChange(entry.getLocalTime(), r.pendingChange)
 		entry.logger.Info("simulator: submitted a change", "kind", next.Kind, "nodes", next.Nodes, "refusal", err)
 		entry.scheduleBatchEnd()
+		refusal, found := errors.AsType[*membership.Refusal](err)
+		// A refusal as replayed may be about this very change.
+		if found && refusal.IsFinal() && refusal.Cause != membership.CauseReplayed {
+			r.finalRefusal = refusal
+		}
 		// A banned validator can neither rotate its key nor leave.
-		if refusal, found := errors.AsType[*membership.Refusal](err); found && refusal.Cause == membership.CauseConflict &&
+		if found && refusal.Cause == membership.CauseConflict &&
 			entry.view.Epoch == r.latest.Epoch && !r.nodes[next.Nodes[0]].isHonest() {
 			r.pendingChange, r.finishedChangeCount = nil, r.finishedChangeCount+1
 		}

@@ -24,6 +24,8 @@ func (n *node) findPeerNode(peer transport.PeerID) *node {
 	nodes := n.run.nodes
 	var found *node
 	switch index := int(peer); {
+	case n.hasUpstreams() && index < len(n.spec.Upstreams):
+		found = nodes[n.spec.Upstreams[index]]
 	case index < len(n.validatorNodes):
 		found = n.validatorNodes[index]
 	case index < 2*len(nodes):
@@ -37,6 +39,10 @@ func (n *node) findPeerNode(peer transport.PeerID) *node {
 
 func (n *node) getPeerID(remote *node) transport.PeerID {
 	switch end := &n.links[remote.id]; {
+	case n.findUpstreamIndex(remote) >= 0:
+		return transport.PeerID(n.findUpstreamIndex(remote))
+	case n.hasUpstreams():
+		return n.getObserverID(remote)
 	case end.isStandby:
 		return remote.id + transport.PeerID(len(n.run.nodes))
 	case n.indexes[remote.id] < 0 || (end.isObserver && end.connectionID != 0):
@@ -62,7 +68,7 @@ func (n *node) findLink(peer transport.PeerID) *link {
 
 // acceptsProcess reports whether the process on remote gets the validator connection of its key.
 func (n *node) acceptsProcess(remote *node) bool {
-	if !remote.isValidator() {
+	if !remote.isValidator() || n.hasUpstreams() {
 		return true
 	}
 	current := n.validatorNodes[remote.key]
@@ -79,7 +85,7 @@ func (n *node) installConnection(remote *node, id uint32) {
 	end := &n.links[remote.id]
 	end.isStandby, end.isObserver = !n.acceptsProcess(remote), !remote.isValidator()
 	end.connectionID, end.identity, end.lastArrivals = id, remote.identity, [2]time.Duration{}
-	if !remote.isValidator() || end.isStandby {
+	if !remote.isValidator() || end.isStandby || n.hasUpstreams() {
 		return
 	}
 	if previous := n.validatorNodes[remote.key]; previous != remote {
@@ -102,6 +108,9 @@ func (n *node) promoteStandbys() {
 }
 
 func (n *node) acceptsStandby(remote *node) bool {
+	if !n.knowsKeyOf(remote) {
+		return false
+	}
 	held := &n.links[n.validatorNodes[remote.key].id]
 	return held.connectionID == 0 || held.isStandby || n.links[remote.id].identity.CanDisplace(held.identity, n.leaseHolders[remote.key])
 }
@@ -138,7 +147,8 @@ func (e endpoint) ReachesOnlyStandby(peer transport.PeerID) bool {
 // FindStandbyValidator implements transport.Connections.
 func (e endpoint) FindStandbyValidator(peer transport.PeerID) (validator transport.PeerID, isStandby bool) {
 	if end := e.findLink(peer); end.isStandby && end.connectionID != 0 {
-		return e.findPeerNode(peer).key, true
+		index := e.indexes[e.findPeerNode(peer).id]
+		return transport.PeerID(index), index >= 0
 	}
 	return 0, false
 }

@@ -49,14 +49,20 @@ func (n *node) openEpochs() (err error) {
 		return err
 	}
 	network := n.epochs.GetNetwork()
-	n.signer = n.getOriginal().signers[0]
-	for _, signer := range n.getOriginal().signers {
-		if _, found := network.Validators.FindIndex(signer.PublicKey); found || membership.GetState(network).IsRetired(signer.PublicKey) {
-			n.signer = signer
-		}
-	}
+	n.signer = n.selectSigner(network)
 	n.setView(network)
 	return nil
+}
+
+// selectSigner returns the latest key of the node that is or was in the set of network, or else its first one.
+func (n *node) selectSigner(network *chain.Network) *testkit.Signer {
+	selected := n.getOriginal().signers[0]
+	for _, signer := range n.getOriginal().signers {
+		if _, found := network.Validators.FindIndex(signer.PublicKey); found || membership.GetState(network).IsRetired(signer.PublicKey) {
+			selected = signer
+		}
+	}
+	return selected
 }
 
 func (n *node) hasKeyIn(network *chain.Network) bool {
@@ -107,6 +113,8 @@ func (r *run) recordEpoch(subject *node) {
 	if !subject.isHonest() {
 		return
 	}
+	// A node without a quorum of one set can have one of the next.
+	r.noteTopologyChange()
 	earlier, later := subject.view, r.latest
 	if earlier.Epoch > later.Epoch {
 		earlier, later, r.latest = later, earlier, earlier
@@ -154,6 +162,9 @@ func (n *node) knowsKeyOf(remote *node) bool {
 func (r *run) authenticatesPair(first, second *node) bool {
 	if len(r.scenario.Changes) == 0 {
 		return true
+	}
+	if first.hasUpstreams() || second.hasUpstreams() {
+		return first.authenticatesUpstream(second) || second.authenticatesUpstream(first)
 	}
 	if first.view.Epoch > second.view.Epoch {
 		first, second = second, first

@@ -57,12 +57,16 @@ const (
 	FaultWipeLedger FaultKind = "wipe_ledger"
 	// FaultRestoreDisk copies the disk when it begins, and restarts the process from that copy when it ends.
 	FaultRestoreDisk FaultKind = "restore_disk"
+	// FaultMoveHome kills the process, copies its files to another disk, and confirms the move.
+	FaultMoveHome FaultKind = "move_home"
 )
 
 // These faults start the machines of Scenario.AddSecondHome beside their originals, once the chain has granted their key a lease.
 const (
 	// FaultRunStandby starts a new home, which keeps running after the fault.
 	FaultRunStandby FaultKind = "run_standby"
+	// FaultRunRecovered does the same for a home without signing state, which needs no earlier grant.
+	FaultRunRecovered FaultKind = "run_recovered"
 	// FaultRunCopy runs a copy of the original's files until the fault ends.
 	FaultRunCopy FaultKind = "run_copy"
 	// FaultRunImage runs an image of the original's disk until the fault ends.
@@ -190,6 +194,8 @@ func (f *activeFault) applyFault() bool {
 		f.applyResets()
 	case FaultDelay:
 		f.applyDelay()
+	case FaultRunRecovered:
+		f.applySecondHomeFault()
 	case FaultRunStandby, FaultRunCopy, FaultRunImage:
 		// Two homes can both resume a wildcard lease (docs/threat-model.md).
 		if slices.ContainsFunc(f.targets, func(target *node) bool { return !f.run.hasGrantedLease(target.key) }) {
@@ -354,6 +360,9 @@ func (f *activeFault) applyProcessFault() {
 		case FaultDamageLog, FaultTruncateLog:
 			f.stopTarget(target, false)
 			f.damageLog(target)
+		case FaultMoveHome:
+			f.stopTarget(target, false)
+			target.moveHome()
 		case FaultRestoreDisk:
 			undoActions = append(undoActions, f.copyDisk(target))
 		default:

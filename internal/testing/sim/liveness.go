@@ -78,8 +78,7 @@ func (r *run) updateIsolation() {
 	r.isTopologyChanged = false
 	for _, subject := range r.nodes {
 		subject.isolation = nil
-		// Across a change, a node without a quorum of one set can have one of another.
-		if subject.isRunning() && subject.isHonest() && len(r.scenario.Changes) == 0 && !r.canHearQuorum(subject) {
+		if subject.isRunning() && subject.isHonest() && !r.canHearQuorum(subject) {
 			subject.isolation = &isolation{frontier: r.frontier, since: r.now}
 		}
 	}
@@ -255,7 +254,7 @@ func (r *run) findObstacle() string {
 			return fmt.Sprintf("node %d has not reached height %d", subject.id, r.heal.targetHeight)
 		case subject.isValidator() && !slices.ContainsFunc(subject.listHomes(), votesInLastEra):
 			return fmt.Sprintf("validator %d does not vote", subject.id)
-		case subject.spec.IsArchive && subject.store.GetEarliestHeight() > 1 && slices.ContainsFunc(survivors, (*node).servesAllBlocks):
+		case subject.spec.IsArchive && subject.store.GetEarliestHeight() > 1 && slices.ContainsFunc(survivors, subject.canFetchAllBlocksFrom):
 			return fmt.Sprintf("archive %d lacks the blocks below height %d", subject.id, subject.store.GetEarliestHeight())
 		case len(subject.pendingEntries) > 0:
 			return fmt.Sprintf("entries %v of node %d are not final", subject.pendingEntries, subject.id)
@@ -266,8 +265,12 @@ func (r *run) findObstacle() string {
 	return ""
 }
 
-func (n *node) servesAllBlocks() bool {
-	return n.isValidator() && n.spec.DiskCap == largeDiskCap && n.store.GetEarliestHeight() == 1
+func (n *node) canFetchAllBlocksFrom(source *node) bool {
+	isPeer := source.isValidator()
+	if n.hasUpstreams() {
+		isPeer = n.findUpstreamIndex(source) >= 0
+	}
+	return isPeer && source.spec.DiskCap == largeDiskCap && source.store.GetEarliestHeight() == 1
 }
 
 // submitEntry gives one entry to a random honest node and schedules the next (P11).

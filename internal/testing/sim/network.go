@@ -152,7 +152,9 @@ func (e endpoint) Penalize(peer transport.PeerID, cause error) {
 }
 
 func (e endpoint) isHonestPeer(peer transport.PeerID) bool {
-	if int(peer) < len(e.validatorNodes) {
+	if e.hasUpstreams() {
+		return true
+	} else if int(peer) < len(e.validatorNodes) {
 		return e.validatorNodes[peer] != nil && e.validatorNodes[peer].isHonest()
 	}
 	return e.run.nodes[int(peer)%len(e.run.nodes)].isHonest()
@@ -161,7 +163,7 @@ func (e endpoint) isHonestPeer(peer transport.PeerID) bool {
 // BanPeer implements transport.Transport.
 func (e endpoint) BanPeer(peer transport.PeerID) {
 	holder := e.run.findHolder(e.view, chain.ValidatorIndex(peer))
-	if holder == nil {
+	if holder == nil || e.hasUpstreams() {
 		return
 	}
 	if holder.isHonest() {
@@ -266,21 +268,32 @@ func (r *run) restoreLink(sender, receiver *node) {
 	r.scheduleDial(sender, receiver)
 }
 
-// canHearQuorum reports whether the running validators from which messages can
-// reach target, over any number of hops, are a quorum.
+// canHearQuorum reports whether the running validators from which messages can reach target, over any
+// number of hops, are a quorum in the epoch of target or in a later one.
 func (r *run) canHearQuorum(target *node) bool {
-	isReached := make([]bool, len(r.nodes))
+	isReached, hasReachedHome := make([]bool, len(r.nodes)), make([]bool, len(r.nodes))
 	isReached[target.id] = true
-	weight, isCounted := target.getWeight(), map[transport.PeerID]bool{target.key: true}
-	for queue := []*node{target}; len(queue) > 0 && !r.network.Validators.IsQuorum(weight); queue = slices.Delete(queue, 0, 1) {
+	for queue := []*node{target}; len(queue) > 0; queue = queue[1:] {
+		hasReachedHome[queue[0].getOriginal().id] = true
 		for index, sender := range r.nodes {
 			if !isReached[index] && sender.isRunning() && sender.pauseCount == 0 && sender.links[queue[0].id].isOpen() {
 				isReached[index], queue = true, append(queue, sender)
-				if !isCounted[sender.key] {
-					isCounted[sender.key], weight = true, weight+sender.getWeight()
-				}
 			}
 		}
 	}
-	return r.network.Validators.IsQuorum(weight)
+	isQuorumIn := func(network *chain.Network) bool {
+		var weight chain.Weight
+		for index, memberWeight := range network.Validators.Weights {
+			if memberWeight != 0 && hasReachedHome[r.findHolder(network, chain.ValidatorIndex(index)).id] {
+				weight += memberWeight
+			}
+		}
+		return network.Validators.IsQuorum(weight)
+	}
+	for network := r.latest; network.Epoch > target.view.Epoch; network = network.Previous {
+		if isQuorumIn(network) {
+			return true
+		}
+	}
+	return isQuorumIn(target.view)
 }

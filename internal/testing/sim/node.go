@@ -191,9 +191,9 @@ func (n *node) openComponents() (err error) {
 		PublicKey: n.signer.PublicKey, Signer: observedSigner{n}, Verifier: chargedVerifier{n},
 		FS: n.disk, Directory: logDirectory, Store: n.store, Application: wrappedApplication, Transport: wrappedTransport,
 		Threshold: n.spec.Threshold, Timing: n.run.scenario.Timing, Seed: seed, Logger: n.logger, Listener: listener{n}, Reads: n.reads,
-		UplinkBytesPerSecond: int(n.spec.Bandwidth), Streaming: n.run.scenario.getStreamingConfig(n.spec.NeverStreams), Connections: endpoint{n}, TakesOver: n.spec.TakesOver,
+		UplinkBytesPerSecond: int(n.spec.Bandwidth), Streaming: n.run.scenario.getStreamingConfig(n.spec.NeverStreams), Connections: endpoint{n}, TakesOver: n.spec.TakesOver && n.isValidator(),
 		GetWallTime: n.getWallTime, NewWorker: n.newWorker, Profiler: replica.NoProfiler{}, QueueObserverWork: replica.RunWorkInline,
-		AnnouncedRules: n.run.scenario.AnnouncedRules,
+		AnnouncedRules: n.run.scenario.AnnouncedRules, HasUpstreams: n.hasUpstreams(),
 	}, 0)
 	if err != nil {
 		return err

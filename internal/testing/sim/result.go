@@ -30,6 +30,7 @@ type Check string
 //   - resumption, progress: phase 2 or phase 3 of the run fails.
 //   - honest_peer, peer_protocol: an honest peer is penalized, or a message is oversized or misaddressed.
 //   - halt, fatal_error, panic: a node stops without an injected cause.
+//   - refusal: a change applies after a node has refused it for good.
 //   - fault_effect: a fault had no effect.
 const (
 	CheckOrder         Check = "order"
@@ -51,6 +52,7 @@ const (
 	CheckHalt          Check = "halt"
 	CheckFatalError    Check = "fatal_error"
 	CheckPanic         Check = "panic"
+	CheckRefusal       Check = "refusal"
 	CheckFaultEffect   Check = "fault_effect"
 )
 

@@ -68,6 +68,8 @@ type NodeSpec struct {
 	Weight chain.Weight
 	// SecondHomeOf is nil, or the validator whose key the node shares.
 	SecondHomeOf *int
+	// Upstreams lists the machines that an observer follows instead of the validators. It needs a scenario with Changes.
+	Upstreams []int
 	// TakesOver makes each process of the node request the signing lease, whoever holds it.
 	TakesOver bool
 	// ClockError is added to the node's wall clock.
@@ -148,6 +150,12 @@ func (s *Scenario) String() string {
 			index, spec.Weight, spec.Threshold, spec.Latency, spec.Bandwidth, spec.DiskCap, spec.NewBehavior != nil)
 		if spec.SecondHomeOf != nil {
 			fmt.Fprintf(&text, "  second home of validator %d\n", *spec.SecondHomeOf)
+		}
+		if spec.TakesOver {
+			text.WriteString("  takes over\n")
+		}
+		if len(spec.Upstreams) != 0 {
+			fmt.Fprintf(&text, "  upstreams: %v\n", spec.Upstreams)
 		}
 		if spec.ClockError != 0 {
 			fmt.Fprintf(&text, "  clock error: %s\n", spec.ClockError)

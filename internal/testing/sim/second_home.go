@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/replica"
@@ -35,6 +36,8 @@ func (n *node) startSecondHome(kind FaultKind) {
 		n.disk = original.disk.CopyFiles()
 	case FaultRunImage:
 		n.disk = original.disk.Clone()
+	case FaultRunRecovered:
+		n.disk = memfs.New(n.run.random.Uint64())
 	default:
 		n.disk = memfs.New(n.run.random.Uint64())
 		if err := replica.Initialize(n.disk, logDirectory, n.run.network, n.signer.PublicKey); err != nil {
@@ -56,12 +59,22 @@ func (f *activeFault) applySecondHomeFault() {
 	f.hasEffect = func() bool { return true }
 	f.undo = func() {
 		for _, target := range f.targets {
-			if f.Kind != FaultRunStandby {
+			if f.Kind != FaultRunStandby && f.Kind != FaultRunRecovered {
 				target.downCount++
 				target.stopProcess(false)
 			}
 		}
 	}
+}
+
+// moveHome replaces the disk of the stopped node by a confirmed copy of its files. The copy continues the home under another id.
+func (n *node) moveHome() {
+	n.disk = n.disk.CopyFiles()
+	n.memory = nil
+	if err := replica.ConfirmMove(n.disk, logDirectory, n.getWallTime()); err != nil {
+		n.recordViolation(CheckFatalError, "confirm a move: %v", err)
+	}
+	maps.DeleteFunc(n.run.signingHomes, func(_ signingRight, home signingHome) bool { return home.machine == n.id })
 }
 
 // listHomes returns the machines that have the node's key.
