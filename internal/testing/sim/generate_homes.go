@@ -25,7 +25,7 @@ func GenerateChangesWithHomes(seed uint64, validatorCount int) *Scenario {
 		}
 	}
 	for range source.IntN(3) {
-		observer := 0
+		var observer int
 		switch first, second := drawMachine(), drawMachine(); source.IntN(4) {
 		case 0:
 			observer = scenario.AddJoiner()
