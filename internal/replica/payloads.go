@@ -35,6 +35,8 @@ type payloadEntry struct {
 	citation *partCitation
 	// isLogged is set if encoded was validated before a restart.
 	isLogged, isInvalid bool
+	// provenCommit is nil unless a proof in the replayed log shows that the signatures are valid.
+	provenCommit *chain.Commit
 	// jobCount is the number of queued jobs that read the payload.
 	jobCount        int
 	hasSignatureJob bool
@@ -249,7 +251,9 @@ func (r *Replica) completeCheck(check payloadCheck) {
 	switch {
 	case entry.citation != nil && r.completeJoin(entry, err):
 	case err == nil && entry.isLogged:
-		entry.payload = check.payload
+		if entry.payload = check.payload; entry.provenCommit != nil {
+			entry.payload.AdoptCommit(entry.provenCommit)
+		}
 	case err == nil:
 		r.storePayload(entry, check.payload)
 	case !entry.isLogged && isPayloadFault(err):

@@ -179,8 +179,10 @@ func (r *Replica) restoreProof(certificate *chain.Certificate, summit *chain.Sum
 	var proof *loggedProof
 	if certificate != nil {
 		proof = r.wrapCertificate(certificate)
+		r.replayProvenCommit(certificate.Commit, proof.threshold)
 	} else {
 		proof = r.wrapSummitProof(summit)
+		r.replayProvenCommit(summit.Commit, proof.threshold)
 	}
 	if proof.threshold == 0 {
 		reader.Failf("proof for height %d reaches no threshold", proof.height)

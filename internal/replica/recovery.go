@@ -12,6 +12,14 @@ func (r *Replica) replayPayload(height chain.Height, blockID chain.Hash, encoded
 	}
 }
 
+// replayProvenCommit spares a logged payload its signature checks, since a quorum has found that its block is not void.
+// A power loss takes most blocks of the era from the store, and those checks would be most of the start.
+func (r *Replica) replayProvenCommit(commit chain.Commit, threshold chain.Percent) {
+	if entry := r.payloads.entries[commit.BlockID]; entry != nil && threshold >= chain.NetworkThreshold && commit.OutcomeCount != 0 {
+		entry.provenCommit = &commit
+	}
+}
+
 // findHeldBlock returns the ancestor at height of the certified block with its payload, or nil unless both are held.
 func (r *Replica) findHeldBlock(certified *chain.Block, height chain.Height) (*chain.Block, []byte) {
 	if r.core == nil || height > certified.Height {

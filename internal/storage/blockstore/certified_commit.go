@@ -46,3 +46,12 @@ func (s *Store) ReadMarkedHeight() (chain.Height, error) {
 	}
 	return marked.height, nil
 }
+
+// SyncWithCertificate is Sync, and also makes the latest certificate durable, so that a start checks no signatures up to
+// it. It must not run beside Close.
+func (s *Store) SyncWithCertificate() error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	return s.recordFailure(s.certificateFile.Sync())
+}

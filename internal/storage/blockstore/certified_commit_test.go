@@ -46,3 +46,13 @@ func TestMarkAppliesOnlyToItsOwnCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncedCertificateSurvivesAPowerLoss(t *testing.T) {
+	node := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 4, 8, 10)}, 8)
+	testutil.RequireNoError(t, node.Store.SyncWithCertificate())
+	node.FS.Crash()
+	testutil.RequireNoError(t, node.Open())
+	if node.App.TrustedCount != 8 {
+		t.Errorf("the start omitted the signature checks of %d blocks, expected 8", node.App.TrustedCount)
+	}
+}
