@@ -102,6 +102,7 @@ type Client struct {
 	postponedJoinCount int
 	// provenAt is the time at which the queue last grew.
 	provenAt time.Duration
+	eras     eraDurationEstimator
 
 	requestState
 	blockState
@@ -192,6 +193,7 @@ func (c *Client) raiseTarget(checkpoint *chain.Checkpoint) {
 		c.earlierTarget = c.target
 	}
 	c.target = checkpoint
+	c.eras.recordCheckpoint(checkpoint.Block)
 	if commit := checkpoint.Certificate.Commit; commit.SnapshotHeight > c.latestSnapshot.SnapshotHeight {
 		c.latestSnapshot = commit
 	}

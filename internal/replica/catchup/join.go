@@ -47,6 +47,7 @@ const (
 //  2. Otherwise it probes the link. Probes grow until one is late, and a follower waits for the blocks that each delays.
 //  3. After three failures it follows the stream, and probes again later.
 //  4. A follower or a distant validator that passes joins at the start of an era, where it has few units to fetch.
+//  5. While eras end before their units can be fetched, it follows the stream, since each of its votes would be late too.
 //
 // None of this applies once the chain stops growing, because it may then need this validator.
 type joinState struct {
@@ -174,7 +175,9 @@ func (c *Client) advanceJoin() {
 			c.passedAt = c.now
 		}
 	}
-	if c.requiresProbe() && !c.hasChainStopped() {
+	if c.areErasTooShort() && !c.hasChainStopped() {
+		c.isFollowing, c.passedAt, c.probe, mayJoin = true, 0, nil, false
+	} else if c.requiresProbe() && !c.hasChainStopped() {
 		c.advanceProbe()
 		awaitsEra := c.isFollowing && c.now < c.passedAt+maxEraWait && !isEraStart
 		mayJoin = c.passedAt != 0 && c.hasRecoveredFromProbe() && !awaitsEra
