@@ -122,7 +122,7 @@ func (s *chainState) syncStore() error {
 		service.SyncSamples()
 	}
 	if store := s.store.Load(); store != nil {
-		return store.Sync()
+		return store.SyncWithCertificate()
 	}
 	return nil
 }
