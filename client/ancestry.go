@@ -66,8 +66,10 @@ func (c *Client) isBelowTrustedHeight(commit *chain.Commit) bool {
 // confirmCommits checks consecutive commits whose hashes lead to valid signatures, if those may be of leaked keys.
 // source, which may be nil, has given them.
 func (c *Client) confirmCommits(ctx context.Context, source *node, commits []chain.Commit) error {
-	if len(commits) == 0 || !c.isBelowTrustedHeight(&commits[len(commits)-1]) {
+	if len(commits) == 0 {
 		return nil
+	} else if err := c.fetchEarlierEpochs(ctx, source, commits[0].Height); err != nil || !c.isBelowTrustedHeight(&commits[len(commits)-1]) {
+		return err
 	}
 	last := &commits[len(commits)-1]
 	if !c.requiresLinks(last.Height) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -180,9 +181,12 @@ func fetchPage(ctx context.Context, target *node, blocks BlockRange) ([]*api.Blo
 func (c *Client) readPage(ctx context.Context, target *node, query blockQuery) ([]*api.Block, error) {
 	page, err := fetchPage(ctx, target, query.BlockRange)
 	if knownEpoch := c.getLatestNetwork().Epoch; err == nil && c.skipProofs && page[len(page)-1].Commit.Epoch > knownEpoch {
-		return page, c.fetchTransitions(ctx, target, knownEpoch+1)
-	} else if err != nil || c.skipProofs {
-		return page, err
+		err = c.fetchTransitions(ctx, target, knownEpoch+1)
+	}
+	if err != nil {
+		return nil, err
+	} else if c.skipProofs {
+		return page, c.fetchEarlierEpochs(ctx, target, query.From)
 	}
 	// The last blocks before a gap may have no proof, which must not hide the earlier ones.
 	for ; ; page = page[:len(page)/2] {
@@ -196,6 +200,9 @@ func (c *Client) readPage(ctx context.Context, target *node, query blockQuery) (
 // verifyPage proves the last block with a certificate and each other block with its successor's commit.
 func (c *Client) verifyPage(ctx context.Context, source *node, query blockQuery, page []*api.Block) error {
 	proved, err := c.proveCommit(ctx, page[len(page)-1].Commit.Height, query.Threshold, source)
+	if err == nil {
+		err = c.fetchEarlierEpochs(ctx, source, page[0].Commit.Height)
+	}
 	if err != nil {
 		return err
 	}
@@ -280,7 +287,8 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 	}
 	// No commit from these two heights on can be forged, so instant alone decides whether the search uses commits that are only compared.
 	// Each pivot is proved only when the bisection would pass below it, because the nodes may have pruned its block.
-	for _, height := range []Height{c.findTrustedHeight(), c.findLinkBoundary()} {
+	// The first height of an anchor is a pivot too, because a lower one takes the earlier transitions.
+	for height := c.findSearchPivot(math.MaxUint64); ; height = c.findSearchPivot(height) {
 		if err := bisectRange(height); err != nil {
 			return 0, err
 		}
@@ -291,7 +299,11 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 		case err != nil:
 			return 0, err
 		case pivot.commit.Time > timestamp:
-			high = min(high, height)
+			if high = min(high, height); height == c.epochs.history.GetFirstEntry().Network.FirstHeight {
+				if err := c.fetchEarlierEpochs(ctx, nil, height-1); err != nil {
+					return 0, err
+				}
+			}
 		case height >= high:
 			return 0, fmt.Errorf("%w: block %d has a later time than block %d, so retired keys have leaked", ErrInvalid, high, height)
 		default:
@@ -308,6 +320,16 @@ func (c *Client) FindLastHeight(ctx context.Context, instant time.Time) (Height,
 		return 0, proof.CheckGenesisTime(c.network, timestamp)
 	}
 	return low.Height, nil
+}
+
+// findSearchPivot returns the next pivot of FindLastHeight below previous, or 0.
+func (c *Client) findSearchPivot(previous Height) (next Height) {
+	for _, height := range []Height{c.findTrustedHeight(), c.findLinkBoundary(), c.epochs.history.GetFirstEntry().Network.FirstHeight} {
+		if height < previous {
+			next = max(next, height)
+		}
+	}
+	return next
 }
 
 // findSearchStart returns the latest final height or, if no node knows that, any proved block after instant.

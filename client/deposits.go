@@ -212,6 +212,9 @@ func (r *depositReader) readHistories(ctx context.Context, first, length Height)
 		return countedPage{err: err}
 	}
 	end := proved.commit
+	if err := r.fetchEarlierEpochs(ctx, nil, first); err != nil {
+		return countedPage{err: err}
+	}
 	// With leaked keys, a false count or entry in their epoch could hide a later deposit.
 	minStateHeight := r.findMinStateHeight(first)
 	histories := make([][]api.HistoryEntry, len(r.addresses))

@@ -31,7 +31,7 @@ var (
 // noNextPage is above every epoch.
 const noNextPage = Epoch(math.MaxUint32)
 
-// Anchor is the epoch from which a client's trust begins. Its text form is EPOCH:HASH:UNIX_SECONDS.
+// Anchor is the epoch from which a client's trust begins. Its text form is EPOCH:HASH:UNIX_SECONDS[:SUMMARY_HASH].
 type Anchor struct {
 	// Epoch is 0 for the genesis.
 	Epoch Epoch
@@ -39,6 +39,9 @@ type Anchor struct {
 	Hash Hash
 	// ConfirmedAt is a time at which the epoch was current. The trust period begins then.
 	ConfirmedAt time.Time
+	// SummaryHash is optional, and covers the epoch's validators and parameters. With it, the client needs the earlier transitions
+	// only for earlier blocks. A proof file of a later block then omits them, so its verifier needs such an anchor too.
+	SummaryHash Hash
 }
 
 func (a Anchor) isExplicit() bool { return a.Hash != Hash{} }
@@ -48,7 +51,11 @@ func (a Anchor) String() string {
 	if !a.isExplicit() {
 		return ""
 	}
-	return fmt.Sprintf("%d:%s:%d", a.Epoch, a.Hash, a.ConfirmedAt.Unix())
+	text := fmt.Sprintf("%d:%s:%d", a.Epoch, a.Hash, a.ConfirmedAt.Unix())
+	if a.SummaryHash != (Hash{}) {
+		text += ":" + a.SummaryHash.String()
+	}
+	return text
 }
 
 // MarshalText returns the text form.
@@ -58,7 +65,7 @@ func (a Anchor) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
 func (a *Anchor) UnmarshalText(text []byte) error {
 	anchor, confirmedAt, err := membership.ParseAnchor(string(text))
 	if err == nil {
-		*a = Anchor{anchor.Epoch, anchor.Hash, time.Unix(int64(confirmedAt.ToSeconds()), 0)}
+		*a = Anchor{anchor.Epoch, anchor.Hash, time.Unix(int64(confirmedAt.ToSeconds()), 0), anchor.SummaryHash}
 	}
 	return err
 }
@@ -75,8 +82,10 @@ type EpochInfo struct {
 	IsHalted bool
 	// MaxThreshold is the highest threshold that its blocks can reach from the client's anchor.
 	MaxThreshold Percent
-	// Transitions are the encoded proofs of the epochs from 1 on.
+	// Transitions are the encoded proofs of the epochs from FirstEpoch on.
 	Transitions [][]byte
+	// FirstEpoch is 1, unless the client's anchor has spared it the earlier transitions. FetchAllEpochs adds those.
+	FirstEpoch Epoch
 }
 
 // epochTracker holds the verified epochs, and the time up to which the latest one is known to be current.
@@ -143,10 +152,22 @@ func (c *Client) FetchLatestEpoch(ctx context.Context) (*EpochInfo, error) {
 		return nil, err
 	}
 	history, network := c.epochs.history, c.getLatestNetwork()
+	anchor, firstEpoch := history.BuildAnchor(network), history.GetFirstEntry().Network.Epoch+1
 	return &EpochInfo{
-		Anchor: Anchor{network.Epoch, network.GetEpochHash(), time.Now()}, Validators: exportValidatorSet(network.Validators), Parameters: Parameters(network.Parameters),
-		IsHalted: network.IsHalted, MaxThreshold: history.GetThresholdLimit(network.Epoch), Transitions: history.EncodeTransitions(1, math.MaxInt),
+		Anchor: Anchor{anchor.Epoch, anchor.Hash, time.Now(), anchor.SummaryHash}, Validators: exportValidatorSet(network.Validators), Parameters: Parameters(network.Parameters),
+		IsHalted: network.IsHalted, MaxThreshold: history.GetThresholdLimit(network.Epoch), Transitions: history.EncodeTransitions(firstEpoch, math.MaxInt), FirstEpoch: firstEpoch,
 	}, nil
+}
+
+// FetchAllEpochs is FetchLatestEpoch with the transitions from epoch 1 on, whatever the anchor.
+func (c *Client) FetchAllEpochs(ctx context.Context) (*EpochInfo, error) {
+	latest, err := c.FetchLatestEpoch(ctx)
+	if err != nil || latest.FirstEpoch == 1 {
+		return latest, err
+	} else if err := c.fetchEarlierEpochs(ctx, nil, 0); err != nil {
+		return nil, err
+	}
+	return c.FetchLatestEpoch(ctx)
 }
 
 // confirmLatestEpoch follows the highest epoch of several nodes. One honest, current node disproves the branch of a retired quorum.
@@ -229,6 +250,9 @@ func (c *Client) decodeCommitChain(ctx context.Context, source *node, message *b
 	if err := c.fetchEpoch(ctx, source, chain.ReadCommit(codec.NewReader(signatures)).Epoch, threshold); err != nil {
 		return nil, err
 	}
+	if err := c.fetchEarlierEpochs(ctx, source, readFirstHeight(message)); err != nil {
+		return nil, err
+	}
 	commitChain, err := convert.DecodeCommitChain(message, c.getLatestNetwork())
 	return commitChain, markMalformed(err)
 }
@@ -250,29 +274,77 @@ func (c *Client) fetchEpoch(ctx context.Context, source *node, epoch Epoch, thre
 	history := c.epochs.history
 	anchorEpoch, entries := history.GetAnchor().Epoch, history.ListEntries()
 	// A node raises the threshold of a transition during the epoch's first era.
-	firstEpoch := slices.IndexFunc(entries, func(entry *membership.Entry) bool {
+	weakIndex := slices.IndexFunc(entries, func(entry *membership.Entry) bool {
 		return entry.Network.Epoch > anchorEpoch && entry.Network.Epoch <= epoch && entry.Threshold < threshold
 	})
-	if firstEpoch < 0 && int(max(epoch, anchorEpoch)) < len(entries) {
+	firstEpoch := entries[len(entries)-1].Network.Epoch + 1
+	if weakIndex >= 0 {
+		firstEpoch = entries[weakIndex].Network.Epoch
+	} else if max(epoch, anchorEpoch) < firstEpoch {
 		return nil
-	} else if firstEpoch < 0 {
-		firstEpoch = len(entries)
 	}
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
-	if err := c.fetchTransitions(ctx, source, Epoch(firstEpoch)); err != nil {
+	if err := c.fetchTransitions(ctx, source, firstEpoch); err != nil {
 		return err
 	}
-	_, err := history.GetEntry(epoch)
+	_, err := history.GetEntry(max(epoch, anchorEpoch))
 	return markMalformed(err)
 }
 
 // fetchTransitions adds the transitions of source from firstEpoch on. It keeps none that do not lead to the anchor.
 func (c *Client) fetchTransitions(ctx context.Context, source *node, firstEpoch Epoch) error {
 	history, anchor := c.epochs.history, c.epochs.history.GetAnchor()
-	if firstEpoch <= anchor.Epoch {
-		history, firstEpoch = membership.NewVerifierHistory(c.network, anchor, c.verifier), 1
+	if firstEpoch > anchor.Epoch {
+		return downloadTransitions(ctx, source, history, firstEpoch)
 	}
+	if anchor.SummaryHash != (Hash{}) {
+		response, err := callMethod(ctx, source, service.ListTransitions, &bulrushv1.ListTransitionsRequest{FirstEpoch: uint32(anchor.Epoch)})
+		page := response.GetTransitions()
+		if err != nil {
+			return err
+		} else if len(page) == 0 {
+			return fmt.Errorf("the node is in epoch %d, before the anchor's epoch %d", response.GetLatestEpoch(), anchor.Epoch)
+		}
+		// A node of another release can lack the summary, or encode further parameters in it.
+		if summary := response.GetFirstEpochSummary(); len(summary) > 0 {
+			err := history.AddSummarizedEpochs(summary, page[1:])
+			if nextEpoch := anchor.Epoch + Epoch(len(page)); err == nil && uint32(nextEpoch) <= response.GetLatestEpoch() {
+				return downloadTransitions(ctx, source, history, nextEpoch)
+			} else if !errors.Is(err, membership.ErrSummaryMismatch) {
+				return err
+			}
+		}
+	}
+	return c.fetchTransitionsFromGenesis(ctx, source)
+}
+
+// fetchEarlierEpochs adds the epochs before the anchor's if the client lacks that of height. source may be nil.
+func (c *Client) fetchEarlierEpochs(ctx context.Context, source *node, height Height) error {
+	if height >= c.epochs.history.GetFirstEntry().Network.FirstHeight {
+		return nil
+	} else if source != nil {
+		return c.fetchTransitionsFromGenesis(ctx, source)
+	}
+	_, err := runRead(ctx, c.Inspector, func(ctx context.Context, target *node) (bool, error) {
+		return true, c.fetchTransitionsFromGenesis(ctx, target)
+	})
+	return err
+}
+
+func (c *Client) fetchTransitionsFromGenesis(ctx context.Context, source *node) error {
+	anchor := c.epochs.history.GetAnchor()
+	complete := membership.NewVerifierHistory(c.network, anchor, c.verifier)
+	if err := downloadTransitions(ctx, source, complete, 1); err != nil {
+		return err
+	} else if epoch := complete.GetLatest().Network.Epoch; epoch < anchor.Epoch {
+		return fmt.Errorf("the node is in epoch %d, before the anchor's epoch %d", epoch, anchor.Epoch)
+	}
+	return c.epochs.history.AddEarlierEpochs(complete)
+}
+
+// downloadTransitions adds all transitions of source from firstEpoch on to history.
+func downloadTransitions(ctx context.Context, source *node, history *membership.History, firstEpoch Epoch) error {
 	for isComplete := false; !isComplete; {
 		response, err := callMethod(ctx, source, service.ListTransitions, &bulrushv1.ListTransitionsRequest{FirstEpoch: uint32(firstEpoch)})
 		if err != nil {
@@ -285,10 +357,5 @@ func (c *Client) fetchTransitions(ctx context.Context, source *node, firstEpoch 
 		firstEpoch += Epoch(len(page))
 		isComplete = len(page) == 0 || uint32(firstEpoch) > response.GetLatestEpoch()
 	}
-	if history == c.epochs.history {
-		return nil
-	} else if firstEpoch <= anchor.Epoch {
-		return fmt.Errorf("the node is in epoch %d, before the anchor's epoch %d", firstEpoch-1, anchor.Epoch)
-	}
-	return c.epochs.history.AddEncodedTransitions(1, history.EncodeTransitions(1, math.MaxInt))
+	return nil
 }

@@ -1,9 +1,6 @@
 package client
 
 import (
-	"encoding/json"
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -52,23 +49,4 @@ func appendQuietPeriod(ledgers ...*rpctest.Chain) (since, until time.Time) {
 		}
 	}
 	return since, until
-}
-
-func TestKnownIssueProofFileHoldsTheTransitionsBeforeItsAnchor(t *testing.T) {
-	expectFailureInVirtualTime(t, "a proof file grows with every epoch until it exceeds MaxFileSize, whatever the anchor", func(t *testing.T) error {
-		ledger := rpctest.NewChain(t, "test")
-		replaceAllKeys(t, ledger, "second")
-		signed, latest := ledger.SignTransfer(0, 0, 1), ledger.GetHistory().GetLatest().Network
-		ledger.Order(signed)
-		client := startAnchoredClient(t, Anchor{Epoch: latest.Epoch, Hash: latest.EpochHash, ConfirmedAt: time.Now()}, ledger)
-		fetched, _, err := client.GetProof(t.Context(), signed.ComputeID(ledger.Network.ChainID), 0)
-		expectNoError(t, err)
-		contents, err := fetched.EncodeFile(ledger.Network.ChainID)
-		var file struct{ Transitions []string }
-		expectNoError(t, errors.Join(err, json.Unmarshal(contents, &file)))
-		if count := len(file.Transitions); count >= int(latest.Epoch) {
-			return fmt.Errorf("the proof of a block in the anchor's epoch %d has %d transitions", latest.Epoch, count)
-		}
-		return nil
-	})
 }

@@ -92,5 +92,5 @@ func importNetwork(network *Network) (*membership.History, error) {
 	if !network.CreatedAt.IsZero() {
 		imported.CreatedAt = types.NewTimestamp(network.CreatedAt)
 	}
-	return membership.NewVerifierHistory(imported, membership.Anchor{Epoch: network.Anchor.Epoch, Hash: network.Anchor.Hash}, sigverify.New()), nil
+	return membership.NewVerifierHistory(imported, membership.Anchor{Epoch: network.Anchor.Epoch, Hash: network.Anchor.Hash, SummaryHash: network.Anchor.SummaryHash}, sigverify.New()), nil
 }

@@ -65,9 +65,18 @@ func (c *Client) ListEvidence(ctx context.Context) ([]Evidence, error) {
 		if err := c.fetchTransitions(ctx, target, c.getLatestNetwork().Epoch+1); err != nil {
 			return nil, err
 		}
-		isListed, network := map[Address]bool{}, c.getLatestNetwork()
+		// A record of an era before the anchor takes the keys of its own epoch.
+		if first := c.epochs.history.GetFirstEntry().Network; slices.ContainsFunc(response.GetEvidence(), func(message *bulrushv1.Evidence) bool { return Era(message.GetEra()) < first.FirstEra }) {
+			if err := c.fetchEarlierEpochs(ctx, target, 0); err != nil {
+				return nil, err
+			}
+		}
+		isListed, first, network := map[Address]bool{}, c.epochs.history.GetFirstEntry().Network, c.getLatestNetwork()
 		return convert.DecodeList(response.GetEvidence(), "evidence", func(message *bulrushv1.Evidence) (Evidence, error) {
 			verified, err := proof.VerifyEvidence(message.GetRecord(), network, c.verifier)
+			if err == nil && verified.GetEra() < first.FirstEra {
+				err = fmt.Errorf("%w: the record is of era %d, but the response states %d", ErrInvalid, verified.GetEra(), message.GetEra())
+			}
 			if err != nil || isListed[*verified.GetKey(network)] {
 				return Evidence{}, cmp.Or(err, fmt.Errorf("%w: a validator has a second record", ErrInvalid))
 			}

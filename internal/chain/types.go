@@ -90,6 +90,9 @@ const DomainRelay Domain = 48
 // DomainLastSeal is that of the root of an export's seal.
 const DomainLastSeal Domain = 49
 
+// DomainEpochSummary is that of the summary of an anchor's epoch.
+const DomainEpochSummary Domain = 50
+
 // HashParts returns the SHA-256 digest of domain followed by parts.
 func HashParts(domain Domain, parts ...[]byte) Hash {
 	buffer := append(make([]byte, 0, 256), domain)

@@ -80,7 +80,7 @@ func updateParameters(ctx context.Context, connected *client.Client, network *cl
 }
 
 func (g *governedChain) updateHistory() (err error) {
-	if g.latest, err = g.client.FetchLatestEpoch(g.ctx); err != nil {
+	if g.latest, err = g.client.FetchAllEpochs(g.ctx); err != nil {
 		return err
 	}
 	knownEpoch := g.getState().Network.Epoch

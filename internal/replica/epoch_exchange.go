@@ -190,7 +190,11 @@ func (r *Replica) handleEpochNotice(peer transport.PeerID, epoch chain.Epoch, pu
 func EncodeEpochs(store *epochstore.Store, earlier chain.Epoch) []byte {
 	message := binary.BigEndian.AppendUint32([]byte{transport.KindEpochs}, uint32(earlier+1))
 	for epoch := earlier + 1; epoch <= store.GetNetwork().Epoch && len(message) < epochPageBytes; epoch++ {
-		message = codec.AppendPrefixed(message, store.GetRecord(epoch))
+		record := store.GetRecord(epoch)
+		if record == nil {
+			break // The peer asks another node for a record that is damaged here.
+		}
+		message = codec.AppendPrefixed(message, record)
 	}
 	return message
 }

@@ -196,8 +196,10 @@ func (r *Replica) buildTransitionResponse(firstEpoch chain.Epoch, thresholds []b
 	entries := r.config.Epochs.GetHistory().ListEntries()
 	entries = entries[min(uint64(firstEpoch), uint64(len(entries))):]
 	for index, entry := range entries[:min(len(entries), len(thresholds))] {
-		if entry.Transition != nil && entry.Threshold > chain.Percent(thresholds[index]) {
-			return entry.Transition.Append(binary.BigEndian.AppendUint32([]byte{kindTransitionResponse}, uint32(entry.Network.Epoch)))
+		if entry.Network.Epoch == 0 || entry.Threshold <= chain.Percent(thresholds[index]) {
+			continue
+		} else if transition, err := r.config.Epochs.GetHistory().GetTransition(entry); err == nil {
+			return transition.Append(binary.BigEndian.AppendUint32([]byte{kindTransitionResponse}, uint32(entry.Network.Epoch)))
 		}
 	}
 	return nil

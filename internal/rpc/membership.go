@@ -22,7 +22,13 @@ func (s *service) getLatestNetwork() *chain.Network {
 func (s *service) ListTransitions(_ context.Context, request *connect.Request[bulrushv1.ListTransitionsRequest]) (*connect.Response[bulrushv1.ListTransitionsResponse], error) {
 	// The epoch is read first, so that the page is not empty unless the request is above it.
 	response := &bulrushv1.ListTransitionsResponse{LatestEpoch: uint32(s.getLatestNetwork().Epoch)}
-	response.Transitions = s.backend.GetHistory().EncodeTransitions(chain.Epoch(request.Msg.GetFirstEpoch()), api.TransitionPageBytes)
+	history, firstEpoch := s.backend.GetHistory(), max(chain.Epoch(request.Msg.GetFirstEpoch()), 1)
+	if first, err := history.GetEntry(firstEpoch); err == nil {
+		response.Transitions, response.FirstEpochSummary = history.EncodeTransitions(firstEpoch, api.TransitionPageBytes), history.EncodeSummary(first.Network)
+		if len(response.GetTransitions()) == 0 {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the node cannot read its transition to epoch %d", firstEpoch))
+		}
+	}
 	return connect.NewResponse(response), nil
 }
 

@@ -13,13 +13,17 @@ import (
 // ErrAnchorExpired is wrapped by the error about an anchor whose validators may have retired over a trust period ago.
 var ErrAnchorExpired = errors.New("the anchor has expired")
 
-// ParseAnchor parses the text EPOCH:HASH:UNIX_SECONDS. confirmedAt is a time at which the epoch was current.
+// ParseAnchor parses the text EPOCH:HASH:UNIX_SECONDS, which may continue with :SUMMARY_HASH. confirmedAt is a time at which the epoch was current.
 func ParseAnchor(text string) (anchor Anchor, confirmedAt chain.Timestamp, err error) {
-	fields := append(strings.SplitN(strings.TrimSpace(text), ":", 3), "", "")
+	fields := strings.SplitN(strings.TrimSpace(text), ":", 4)
+	if len(fields) == 4 {
+		err = anchor.SummaryHash.UnmarshalText([]byte(fields[3]))
+	}
+	fields = append(fields, "", "")
 	epoch, epochErr := strconv.ParseUint(fields[0], 10, 32)
 	seconds, timeErr := strconv.ParseUint(fields[2], 10, 32)
-	if errors.Join(epochErr, timeErr, anchor.Hash.UnmarshalText([]byte(fields[1]))) != nil || anchor.Hash == (chain.Hash{}) {
-		return Anchor{}, 0, fmt.Errorf("anchor is %.100q, expected EPOCH:HASH:UNIX_SECONDS", text)
+	if errors.Join(err, epochErr, timeErr, anchor.Hash.UnmarshalText([]byte(fields[1]))) != nil || anchor.Hash == (chain.Hash{}) {
+		return Anchor{}, 0, fmt.Errorf("anchor is %.100q, expected EPOCH:HASH:UNIX_SECONDS[:SUMMARY_HASH]", text)
 	}
 	anchor.Epoch = chain.Epoch(epoch)
 	return anchor, chain.Timestamp(seconds * 1000), nil
@@ -60,10 +64,15 @@ func (h *History) CheckThreshold(epoch chain.Epoch, threshold chain.Percent) err
 func (h *History) GetVerifier() chain.Verifier { return h.verifier }
 
 // EncodeTransitions returns the transitions from the one to firstEpoch on, until they exceed maxBytes.
+// It omits those up to the first entry, and ends before a stored one that cannot be read.
 func (h *History) EncodeTransitions(firstEpoch chain.Epoch, maxBytes int) (encoded [][]byte) {
 	entries := h.ListEntries()
-	for epoch := uint64(max(firstEpoch, 1)); epoch < uint64(len(entries)) && maxBytes > 0; epoch++ {
-		encoded = append(encoded, entries[epoch].Transition.Append(nil))
+	for epoch := max(firstEpoch, entries[0].Network.Epoch+1); findEntry(entries, epoch) != nil && maxBytes > 0; epoch++ {
+		transition, err := h.GetTransition(findEntry(entries, epoch))
+		if err != nil {
+			break
+		}
+		encoded = append(encoded, transition.Append(nil))
 		maxBytes -= len(encoded[len(encoded)-1])
 	}
 	return encoded

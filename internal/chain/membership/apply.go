@@ -66,7 +66,7 @@ func (s *State) beginDraft(context Context) *draft {
 func (d *draft) cloneDraft() *draft {
 	clone := *d
 	clone.Members, clone.cleanIndexes = slices.Clone(d.Members), slices.Clip(d.cleanIndexes)
-	clone.Changes, clone.Spends, clone.retiredKeys = slices.Clip(d.Changes), slices.Clip(d.Spends), slices.Clip(d.retiredKeys)
+	clone.Changes, clone.Spends = slices.Clip(d.Changes), slices.Clip(d.Spends)
 	return &clone
 }
 
@@ -173,11 +173,11 @@ func (d *draft) updateMember(action *Action) error {
 	}
 	member := &d.Members[index]
 	if action.Kind == RemoveValidator || action.Kind == Leave {
-		d.retiredKeys, *member = append(d.retiredKeys, member.Key), vacantMember
+		d.retiredKeys, *member = &keyList{member.Key, d.retiredKeys}, vacantMember
 		return nil
 	}
 	if action.Key != zeroKey {
-		d.retiredKeys, member.Key = append(d.retiredKeys, member.Key), action.Key
+		d.retiredKeys, member.Key = &keyList{member.Key, d.retiredKeys}, action.Key
 	}
 	if action.OperatorKey != zeroKey {
 		member.OperatorKey = action.OperatorKey

@@ -30,7 +30,7 @@ type Entry struct {
 	Network *chain.Network
 	// State is nil in a history of NewVerifierHistory.
 	State *State
-	// Transition is nil in epoch 0.
+	// Transition is nil in the first entry, and after ReleaseTransition.
 	Transition *Transition
 	// Threshold is that of Transition in the previous epoch's set.
 	Threshold chain.Percent
@@ -39,7 +39,10 @@ type Entry struct {
 // History is the list of epochs that follow from a genesis by verified transitions. It is safe for concurrent use.
 type History struct {
 	verifier chain.Verifier
+	genesis  *chain.Network
 	anchor   Anchor
+	// readTransition is nil, or returns a transition that ReleaseTransition has removed from its entry.
+	readTransition func(chain.Epoch) (*Transition, error)
 	// writeMutex serializes the replacements of entries.
 	writeMutex sync.Mutex
 	entries    atomic.Pointer[[]*Entry]
@@ -50,18 +53,27 @@ type Anchor struct {
 	Epoch chain.Epoch
 	// Hash is the EpochHash of that epoch. It covers all earlier ones.
 	Hash chain.Hash
+	// SummaryHash is optional. With it, a verifier needs the earlier epochs only for their own blocks.
+	SummaryHash chain.Hash
 }
 
 // NewHistory returns the history of a node, whose entries have states.
 func NewHistory(genesis *State, verifier chain.Verifier) *History {
-	history := &History{verifier: verifier}
+	history := &History{verifier: verifier, genesis: genesis.Network}
 	history.entries.Store(&[]*Entry{{Network: genesis.Network, State: genesis, Threshold: chain.MaxThreshold}})
+	return history
+}
+
+// NewStoredHistory is NewHistory for a caller that stores the transitions. Its states have no Changes.
+func NewStoredHistory(genesis *State, verifier chain.Verifier, readTransition func(chain.Epoch) (*Transition, error)) *History {
+	history := NewHistory(genesis, verifier)
+	history.readTransition = readTransition
 	return history
 }
 
 // NewVerifierHistory returns the history of a client. It does not interpret changes, so it also follows those of later releases.
 func NewVerifierHistory(genesis *chain.Network, anchor Anchor, verifier chain.Verifier) *History {
-	history := &History{verifier: verifier, anchor: anchor}
+	history := &History{verifier: verifier, genesis: genesis, anchor: anchor}
 	history.entries.Store(&[]*Entry{{Network: genesis, Threshold: chain.MaxThreshold}})
 	return history
 }
@@ -69,11 +81,11 @@ func NewVerifierHistory(genesis *chain.Network, anchor Anchor, verifier chain.Ve
 // GetAnchor returns the epoch to which thresholds refer.
 func (h *History) GetAnchor() Anchor { return h.anchor }
 
-// ListEntries returns the entries, indexed by epoch. The caller must not modify the result.
+// ListEntries returns the entries of consecutive epochs. They are indexed by epoch, except after AddSummarizedEpochs. The caller must not modify the result.
 func (h *History) ListEntries() []*Entry { return *h.entries.Load() }
 
 // GetGenesis returns the network of epoch 0.
-func (h *History) GetGenesis() *chain.Network { return h.ListEntries()[0].Network }
+func (h *History) GetGenesis() *chain.Network { return h.genesis }
 
 // GetLatest returns the entry of the highest known epoch.
 func (h *History) GetLatest() *Entry {
@@ -83,23 +95,47 @@ func (h *History) GetLatest() *Entry {
 
 // GetEntry returns the entry of epoch, or an *UnknownEpochError.
 func (h *History) GetEntry(epoch chain.Epoch) (*Entry, error) {
-	entries := h.ListEntries()
-	if uint64(epoch) >= uint64(len(entries)) {
-		return nil, &UnknownEpochError{epoch}
+	if entry := findEntry(h.ListEntries(), epoch); entry != nil {
+		return entry, nil
 	}
-	return entries[epoch], nil
+	return nil, &UnknownEpochError{epoch}
 }
 
-// FindByEra returns the last known epoch that begins at or before era.
+func findEntry(entries []*Entry, epoch chain.Epoch) *Entry {
+	if first := entries[0].Network.Epoch; epoch >= first && uint64(epoch-first) < uint64(len(entries)) {
+		return entries[epoch-first]
+	}
+	return nil
+}
+
+// GetTransition returns the transition of entry, which is not the first one.
+func (h *History) GetTransition(entry *Entry) (*Transition, error) {
+	if entry.Transition != nil {
+		return entry.Transition, nil
+	}
+	return h.readTransition(entry.Network.Epoch)
+}
+
+// ReleaseTransition frees the memory of the transition to epoch, which the caller of NewStoredHistory has stored.
+func (h *History) ReleaseTransition(epoch chain.Epoch) {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	entries := slices.Clone(h.ListEntries())
+	entries[epoch] = new(*entries[epoch])
+	entries[epoch].Transition = nil
+	h.entries.Store(&entries)
+}
+
+// FindByEra returns the last known epoch that begins at or before era, or else the first.
 func (h *History) FindByEra(era chain.Era) *Entry {
 	entries := h.ListEntries()
-	return entries[sort.Search(len(entries), func(index int) bool { return entries[index].Network.FirstEra > era })-1]
+	return entries[sort.Search(len(entries)-1, func(index int) bool { return entries[index+1].Network.FirstEra > era })]
 }
 
-// FindByHeight returns the last known epoch that begins at or before height.
+// FindByHeight returns the last known epoch that begins at or before height, or else the first.
 func (h *History) FindByHeight(height chain.Height) *Entry {
 	entries := h.ListEntries()
-	return entries[sort.Search(len(entries), func(index int) bool { return entries[index].Network.FirstHeight > height })-1]
+	return entries[sort.Search(len(entries)-1, func(index int) bool { return entries[index+1].Network.FirstHeight > height })]
 }
 
 // AddTransition verifies and adds the transition to epoch, which is at most one above the latest. For a known epoch it
@@ -109,26 +145,28 @@ func (h *History) AddTransition(epoch chain.Epoch, transition *Transition) (adde
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
 	entries := h.ListEntries()
-	if epoch == 0 || uint64(epoch) > uint64(len(entries)) {
-		return nil, fmt.Errorf("%w: got the transition to epoch %d, expected 1 to %d", chain.ErrInvalid, epoch, len(entries))
+	first := entries[0].Network.Epoch
+	if epoch <= first || findEntry(entries, epoch-1) == nil {
+		return nil, fmt.Errorf("%w: got the transition to epoch %d, expected %d to %d", chain.ErrInvalid, epoch, first+1, int(first)+len(entries))
 	}
-	if added, err = h.buildEntry(entries[epoch-1], transition); err != nil {
+	index := int(epoch - first)
+	if added, err = h.buildEntry(entries[index-1], transition); err != nil {
 		return nil, fmt.Errorf("transition to epoch %d: %w", epoch, err)
 	}
 	hash := added.Network.EpochHash
 	switch {
 	case epoch == h.anchor.Epoch && hash != h.anchor.Hash:
 		return nil, &ForkError{epoch, h.anchor.Hash, hash}
-	case int(epoch) == len(entries):
+	case index == len(entries):
 		entries = append(slices.Clip(entries), added)
-	case hash != entries[epoch].Network.EpochHash:
-		return nil, &ForkError{epoch, entries[epoch].Network.EpochHash, hash}
-	case added.Threshold <= entries[epoch].Threshold:
+	case hash != entries[index].Network.EpochHash:
+		return nil, &ForkError{epoch, entries[index].Network.EpochHash, hash}
+	case added.Threshold <= entries[index].Threshold:
 		return nil, nil
 	default:
-		added.Network, added.State = entries[epoch].Network, entries[epoch].State
+		added.Network, added.State = entries[index].Network, entries[index].State
 		entries = slices.Clone(entries)
-		entries[epoch] = added
+		entries[index] = added
 	}
 	h.entries.Store(&entries)
 	return added, nil
@@ -160,7 +198,9 @@ func (h *History) buildEntry(previous *Entry, transition *Transition) (*Entry, e
 	if entry.State, err = previous.State.replayStep(network, changes); err != nil {
 		return nil, err
 	}
-	entry.Network = entry.State.Network
+	if entry.Network = entry.State.Network; h.readTransition != nil {
+		entry.State.Changes, entry.State.step = nil, nil
+	}
 	return entry, nil
 }
 
@@ -168,14 +208,18 @@ func (h *History) buildEntry(previous *Entry, transition *Transition) (*Entry, e
 // that epoch's first era and has enough signers. It returns the replaced entry, or nil, at once if it does not.
 func (h *History) OfferCertificate(certificate *chain.Certificate) (added *Entry, err error) {
 	entries, epoch := h.ListEntries(), certificate.Commit.Epoch
-	if epoch == 0 || uint64(epoch) >= uint64(len(entries)) {
+	entry := findEntry(entries, epoch)
+	if entry == nil || entry == entries[0] {
 		return nil, nil
 	}
-	entry := entries[epoch]
-	if certificate.GetEra(entry.Network.Validators) != entry.Network.FirstEra || measureOverlap(entries[epoch-1].Network, entry.Network, certificate) <= entry.Threshold {
+	if certificate.GetEra(entry.Network.Validators) != entry.Network.FirstEra || measureOverlap(entry.Network.Previous, entry.Network, certificate) <= entry.Threshold {
 		return nil, nil
 	}
-	return h.AddTransition(epoch, &Transition{entry.Transition.Step, entry.Transition.Certificate, certificate.Append(nil)})
+	known, err := h.GetTransition(entry)
+	if err != nil {
+		return nil, err
+	}
+	return h.AddTransition(epoch, &Transition{known.Step, known.Certificate, certificate.Append(nil)})
 }
 
 // GetThresholdLimit returns the lowest threshold of the transitions from the anchor up to epoch.
@@ -193,12 +237,14 @@ func (h *History) GetThresholdLimit(epoch chain.Epoch) chain.Percent {
 // the transition to that epoch is missing. The proof of an epoch's last block can precede the transition that it announces.
 func (h *History) FindSigners(commit *chain.Commit, era chain.Era) (*chain.Network, error) {
 	entries, epoch := h.ListEntries(), commit.Epoch
-	if required := max(epoch, h.anchor.Epoch); uint64(required) >= uint64(len(entries)) {
-		return nil, &UnknownEpochError{required}
+	for _, required := range []chain.Epoch{max(epoch, h.anchor.Epoch), epoch} {
+		if findEntry(entries, required) == nil {
+			return nil, &UnknownEpochError{required}
+		}
 	}
 	network, err := entries[len(entries)-1].Network.FindSigners(commit, era)
 	if errors.Is(err, chain.ErrLaterEpoch) {
-		return entries[epoch].Network, nil
+		return findEntry(entries, epoch).Network, nil
 	}
 	return network, err
 }

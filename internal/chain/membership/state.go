@@ -118,13 +118,13 @@ type State struct {
 
 	// The next fields describe the step from the previous epoch, and are empty in epoch 0.
 
-	// Changes are those that began the epoch.
+	// Changes are those that began the epoch. A history of NewStoredHistory omits them.
 	Changes []*Change
 	Spends  []Spend
 
 	governanceChurn, operatorChurn churnBudget
 	// retiredKeys are the consensus keys of earlier epochs that have left the set.
-	retiredKeys []chain.PublicKey
+	retiredKeys *keyList
 	// step is the encoding of the step from the previous epoch.
 	step []byte
 }
@@ -160,4 +160,17 @@ func (s *State) FindMember(name string) (index int, found bool) {
 }
 
 // IsRetired reports whether key was a consensus key and has left the set.
-func (s *State) IsRetired(key chain.PublicKey) bool { return slices.Contains(s.retiredKeys, key) }
+func (s *State) IsRetired(key chain.PublicKey) bool {
+	for retired := s.retiredKeys; retired != nil; retired = retired.rest {
+		if retired.key == key {
+			return true
+		}
+	}
+	return false
+}
+
+// keyList is an immutable linked list, so that each epoch shares the keys of the previous one.
+type keyList struct {
+	key  chain.PublicKey
+	rest *keyList
+}

@@ -73,7 +73,7 @@ func (b *Balance) EncodeFile(history *membership.History, statement *Statement, 
 	}
 	file := BalanceFile{
 		fileHeader: fileHeader{BalanceFileVersion, history.GetGenesis().ChainID}, Address: b.Address, Closing: cutoffFields{b.Closing, statement.Closing.Balance},
-		EarlierState: buildStateFields(b.EarlierState), State: buildStateFields(b.State), transitionFields: buildTransitionFields(history),
+		EarlierState: buildStateFields(b.EarlierState), State: buildStateFields(b.State), transitionFields: buildTransitionFields(history, commitChains...),
 	}
 	if b.Opening != nil {
 		file.Opening = &cutoffFields{*b.Opening, statement.Opening.Balance}

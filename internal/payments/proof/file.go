@@ -57,23 +57,34 @@ func (f *proofFile) getExpectedVersion() int {
 	return certificateFileVersion
 }
 
-// transitionFields lead from the genesis to the latest epoch that the writer of the file knew.
+// transitionFields lead to the latest epoch that the writer of the file knew, from the genesis or the epoch of EpochSummary.
 type transitionFields struct {
-	Transitions []HexBytes `json:"transitions,omitempty"`
+	EpochSummary HexBytes   `json:"epoch_summary,omitempty"`
+	Transitions  []HexBytes `json:"transitions,omitempty"`
 }
 
-func buildTransitionFields(history *membership.History) (fields transitionFields) {
-	for _, encoded := range history.EncodeTransitions(1, MaxFileSize) {
+// buildTransitionFields begins at the anchor if that has a summary, and no commit of commitChains precedes it.
+func buildTransitionFields(history *membership.History, commitChains ...*api.CommitChain) (fields transitionFields) {
+	anchor, firstEpoch := history.GetAnchor(), chain.Epoch(1)
+	precedesAnchor := slices.ContainsFunc(commitChains, func(commitChain *api.CommitChain) bool { return GetFirstCommit(commitChain).Epoch < anchor.Epoch })
+	if entry, err := history.GetEntry(anchor.Epoch); err == nil && anchor.Epoch > 0 && !precedesAnchor && history.BuildAnchor(entry.Network) == anchor {
+		fields.EpochSummary, firstEpoch = history.EncodeSummary(entry.Network), anchor.Epoch+1
+	}
+	for _, encoded := range history.EncodeTransitions(firstEpoch, MaxFileSize) {
 		fields.Transitions = append(fields.Transitions, encoded)
 	}
 	return fields
 }
 
-func (f *transitionFields) listTransitions() (encoded [][]byte) {
+func (f *transitionFields) addTransitions(history *membership.History) error {
+	var encoded [][]byte
 	for _, transition := range f.Transitions {
 		encoded = append(encoded, transition)
 	}
-	return encoded
+	if len(f.EpochSummary) > 0 {
+		return history.AddSummarizedEpochs(f.EpochSummary, encoded)
+	}
+	return history.AddEncodedTransitions(1, encoded)
 }
 
 type chainFields struct {
@@ -143,7 +154,7 @@ func encodeFile(file any) ([]byte, error) { return finishFile(json.MarshalIndent
 
 func finishFile(contents []byte, err error) ([]byte, error) {
 	if len(contents) >= MaxFileSize {
-		return nil, fmt.Errorf("the proof has %d bytes, and a proof file holds at most %d", len(contents), MaxFileSize)
+		return nil, fmt.Errorf("the proof has %d bytes, and a proof file holds at most %d; with a later anchor, it omits the earlier transitions", len(contents), MaxFileSize)
 	}
 	return append(contents, '\n'), err
 }
@@ -204,7 +215,7 @@ func IsFile(contents []byte) bool {
 type fileFields interface {
 	// decodeJSON has the checks of fileio.DecodeJSON.
 	decodeJSON(encoded []byte) error
-	listTransitions() [][]byte
+	addTransitions(*membership.History) error
 }
 
 func (f *proofFile) decodeJSON(encoded []byte) error  { return fileio.DecodeJSON(encoded, f) }
@@ -224,14 +235,14 @@ func decodeFile(contents []byte, file fileFields, history *membership.History, v
 	if err := file.decodeJSON(trimByteOrderMark(contents)); err != nil {
 		return fmt.Errorf("parse proof file as UTF-8 JSON: %w", err)
 	}
-	return history.AddEncodedTransitions(1, file.listTransitions())
+	return file.addTransitions(history)
 }
 
 // EncodeFile returns the contents of a proof file.
 func (p *Proof) EncodeFile(chainID chain.Hash, history *membership.History) ([]byte, error) {
 	file := proofFile{
 		ID: p.ID, Transfer: buildTransferFields(p.Transfer), Outcome: p.Outcome, Height: p.Height, Index: p.Index,
-		Path: append([]chain.Hash{}, p.Path...), chainFields: buildChainFields(&p.Chain), transitionFields: buildTransitionFields(history),
+		Path: append([]chain.Hash{}, p.Path...), chainFields: buildChainFields(&p.Chain), transitionFields: buildTransitionFields(history, &p.Chain),
 	}
 	file.fileHeader = fileHeader{file.getExpectedVersion(), chainID}
 	return encodeFile(&file)

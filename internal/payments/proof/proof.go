@@ -75,6 +75,10 @@ func VerifyCommitChain(history *membership.History, commitChain *api.CommitChain
 	if err := VerifyLinks(commitChain.Commits, commitChain.GetSignedCommit()); err != nil {
 		return 0, err
 	}
+	// The fee of each commit is that of its own epoch.
+	if first := GetFirstCommit(commitChain); first.Height < history.GetFirstEntry().Network.FirstHeight {
+		return 0, &membership.UnknownEpochError{Epoch: first.Epoch}
+	}
 	var threshold chain.Percent
 	var err error
 	if commitChain.Summit != nil {

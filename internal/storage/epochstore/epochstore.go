@@ -2,7 +2,7 @@
 // No other stored data can be decoded or checked without them, so a node opens this store first.
 //
 // A record holds an epoch's transition and the last block of the epoch before, which together are the checkpoint
-// that the epoch starts from. It is the same in every node apart from its signers, and is verified whenever it is read.
+// that the epoch starts from. It is the same in every node apart from its signers, and is verified at each start.
 package epochstore
 
 import (
@@ -33,6 +33,7 @@ type Store struct {
 	fileSystem storage.FS
 	directory  string
 	history    *membership.History
+	records    recordTable
 	latest     atomic.Pointer[durableEpochs]
 	// certifiedHeights has, at each epoch of history, the heights that the offered certificates of that epoch prove in its set.
 	certifiedHeights []chain.FinalHeights
@@ -45,15 +46,14 @@ type Store struct {
 type durableEpochs struct {
 	network    *chain.Network
 	checkpoint *chain.Checkpoint
-	// blocks has, at each epoch, the encoding of its last block. It lacks that of the latest epoch.
-	blocks [][]byte
 }
 
 // Open verifies the records in directory, which need not exist, from the genesis on. It writes nothing.
 func Open(fileSystem storage.FS, directory string, genesis *chain.Network, verifier chain.Verifier) (*Store, error) {
 	network, state := new(*genesis), new(*membership.GetState(genesis))
 	network.Membership, network.Latest, state.Network = state, new(atomic.Pointer[chain.Network]), network
-	s := &Store{fileSystem: fileSystem, directory: directory, history: membership.NewHistory(state, verifier), certifiedHeights: make([]chain.FinalHeights, 1)}
+	s := &Store{fileSystem: fileSystem, directory: directory, certifiedHeights: make([]chain.FinalHeights, 1)}
+	s.history, s.records.cached = membership.NewStoredHistory(state, verifier, s.readTransition), map[chain.Epoch][]byte{}
 	s.publishEpochs(&durableEpochs{network: network})
 	for {
 		if err := s.readHeights(s.GetNetwork()); err != nil {
@@ -71,6 +71,7 @@ func Open(fileSystem storage.FS, directory string, genesis *chain.Network, verif
 		if err != nil {
 			return nil, fmt.Errorf("%s is damaged: %w; %s", path, err, Repair)
 		}
+		s.appendRecord(record)
 		s.publishEpochs(next)
 	}
 }
@@ -93,22 +94,9 @@ func (s *Store) GetCheckpoint() *chain.Checkpoint { return s.latest.Load().check
 // GetHistory returns the transitions, for clients. The caller must add none.
 func (s *Store) GetHistory() *membership.History { return s.history }
 
-func encodeRecord(block []byte, transition *membership.Transition) []byte {
-	return transition.Append(codec.AppendPrefixed(nil, block))
-}
-
 // BuildRecord returns the record of next, whose changes are in the block of checkpoint.
 func BuildRecord(next *membership.State, checkpoint *chain.Checkpoint) []byte {
 	return encodeRecord(checkpoint.Block.Append(nil), next.BuildTransition(checkpoint.Certificate))
-}
-
-// GetRecord returns the record of epoch, or nil unless it is from 1 to the latest one.
-func (s *Store) GetRecord(epoch chain.Epoch) []byte {
-	blocks := s.latest.Load().blocks
-	if epoch == 0 || uint64(epoch) > uint64(len(blocks)) {
-		return nil
-	}
-	return encodeRecord(blocks[epoch-1], s.history.ListEntries()[epoch].Transition)
 }
 
 // AddRecord durably adds the epoch after the latest one, and keeps record. If the error wraps
@@ -127,6 +115,7 @@ func (s *Store) AddRecord(record []byte) error {
 		err = s.writeFile(s.getPath(next.network.Epoch), record)
 	}
 	if err == nil {
+		s.appendRecord(record)
 		s.publishLimits()
 		s.publishEpochs(next)
 	}
@@ -146,13 +135,12 @@ func (s *Store) writeFile(path string, content []byte) error {
 
 // verifyRecord adds the transition of record to the history.
 func (s *Store) verifyRecord(record []byte) (*durableEpochs, error) {
-	previous, reader := s.latest.Load(), codec.NewReader(record)
-	encodedBlock, epoch := reader.ReadPrefixed(maxBlockSize), previous.network.Epoch+1
-	transition, err := membership.DecodeTransition(reader.ReadBytes(reader.Len()))
+	previous := s.latest.Load()
+	encodedBlock, transition, err := decodeRecord(record)
 	if err != nil {
 		return nil, err
 	}
-	reader = codec.NewReader(slices.Concat(encodedBlock, transition.Certificate))
+	epoch, reader := previous.network.Epoch+1, codec.NewReader(slices.Concat(encodedBlock, transition.Certificate))
 	checkpoint := chain.ReadCheckpoint(reader, previous.network)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: checkpoint before epoch %d: %w", chain.ErrInvalid, epoch, err)
@@ -167,7 +155,7 @@ func (s *Store) verifyRecord(record []byte) (*durableEpochs, error) {
 	}
 	s.certifiedHeights = append(s.certifiedHeights, chain.FinalHeights{})
 	s.raiseCertifiedHeights(checkpoint.Certificate)
-	return &durableEpochs{entry.Network, checkpoint, append(slices.Clip(previous.blocks), encodedBlock)}, nil
+	return &durableEpochs{entry.Network, checkpoint}, nil
 }
 
 // OfferCertificate takes each verified certificate that the node reports, for GetLimits. It stores one with the transition
@@ -188,14 +176,18 @@ func (s *Store) OfferTransition(epoch chain.Epoch, transition *membership.Transi
 	if latest := s.GetNetwork().Epoch; epoch == 0 || epoch > latest {
 		return false, fmt.Errorf("%w: got the transition to epoch %d, expected 1 to %d", chain.ErrInvalid, epoch, latest)
 	}
+	stored, err := s.readTransition(epoch)
+	if err != nil {
+		return false, err
+	}
 	// The record keeps its block. The history compares only the hash of the epoch, which does not cover that.
 	readCommit := func(from *membership.Transition) chain.Commit {
 		return chain.ReadCommit(codec.NewReader(from.Certificate))
 	}
-	if readCommit(transition) != readCommit(s.history.ListEntries()[epoch].Transition) {
+	if readCommit(transition) != readCommit(stored) {
 		return false, fmt.Errorf("%w: the transition to epoch %d certifies another block than the stored one", chain.ErrInvalid, epoch)
 	}
-	entry, err := s.history.AddTransition(epoch, s.mergeSigners(epoch, transition))
+	entry, err := s.history.AddTransition(epoch, s.mergeSigners(epoch, stored, transition))
 	if errors.Is(err, chain.ErrInvalid) {
 		// Only the offered transition itself shows a fault of its sender.
 		entry, err = s.history.AddTransition(epoch, transition)
@@ -209,14 +201,13 @@ func (s *Store) OfferTransition(epoch chain.Epoch, transition *membership.Transi
 
 // mergeSigners adds the signers of the stored certificate of the last block to that of offered. The result is not verified.
 // It returns offered if that is malformed, or if the result would not decode.
-func (s *Store) mergeSigners(epoch chain.Epoch, offered *membership.Transition) *membership.Transition {
-	entries := s.history.ListEntries()
-	previous, reader := entries[epoch-1].Network, codec.NewReader(offered.Certificate)
+func (s *Store) mergeSigners(epoch chain.Epoch, stored, offered *membership.Transition) *membership.Transition {
+	previous, reader := s.history.ListEntries()[epoch-1].Network, codec.NewReader(offered.Certificate)
 	certificate := chain.ReadCertificate(reader, previous)
 	if reader.Finish() != nil {
 		return offered
 	}
-	headers := slices.Concat(chain.ReadCertificate(codec.NewReader(entries[epoch].Transition.Certificate), previous).Headers, certificate.Headers)
+	headers := slices.Concat(chain.ReadCertificate(codec.NewReader(stored.Certificate), previous).Headers, certificate.Headers)
 	slices.SortStableFunc(headers, func(a, b *chain.Header) int { return cmp.Compare(a.Creator, b.Creator) })
 	certificate.Headers = slices.CompactFunc(headers, func(a, b *chain.Header) bool { return a.Creator == b.Creator })
 	merged := *offered
@@ -232,7 +223,7 @@ func (s *Store) storeRaisedTransition(entry *membership.Entry, err error) error 
 	if entry == nil || err != nil {
 		return err
 	}
-	if err = s.writeFile(s.getPath(entry.Network.Epoch), s.GetRecord(entry.Network.Epoch)); err == nil {
+	if err = s.replaceTransition(entry.Network.Epoch, entry.Transition); err == nil {
 		s.publishLimits()
 	}
 	return err

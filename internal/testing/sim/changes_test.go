@@ -242,7 +242,8 @@ func TestLeadersOrderNoChangeThatIsReplayedOrLeavesNoActiveQuorum(t *testing.T) 
 	scenario.script = func(r *run) {
 		r.runAt(7*time.Second, func() {
 			state, entry := membership.GetState(r.latest), r.nodes[observer]
-			if err := entry.replica.SubmitChange(entry.getLocalTime(), state.Changes[0]); err == nil {
+			applied, _ := membership.DecodeChanges(r.nodes[0].epochs.GetCheckpoint().Block.Changes)
+			if err := entry.replica.SubmitChange(entry.getLocalTime(), applied[0]); err == nil {
 				t.Error("the applied change is accepted again")
 			}
 			addition := membershiptest.BuildChange(state, membershiptest.BuildAddition("late", membershiptest.DeriveKey("late", 0), 1))

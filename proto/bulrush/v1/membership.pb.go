@@ -71,10 +71,12 @@ func (x *ListTransitionsRequest) GetFirstEpoch() uint32 {
 type ListTransitionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One page of consecutive transitions. It is empty only if first_epoch is above latest_epoch.
-	Transitions   [][]byte `protobuf:"bytes,1,rep,name=transitions,proto3" json:"transitions,omitempty"`
-	LatestEpoch   uint32   `protobuf:"varint,2,opt,name=latest_epoch,json=latestEpoch,proto3" json:"latest_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transitions [][]byte `protobuf:"bytes,1,rep,name=transitions,proto3" json:"transitions,omitempty"`
+	LatestEpoch uint32   `protobuf:"varint,2,opt,name=latest_epoch,json=latestEpoch,proto3" json:"latest_epoch,omitempty"`
+	// The summary of the epoch that the first transition leads to. A client whose anchor has its hash needs no earlier transition.
+	FirstEpochSummary []byte `protobuf:"bytes,3,opt,name=first_epoch_summary,json=firstEpochSummary,proto3" json:"first_epoch_summary,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListTransitionsResponse) Reset() {
@@ -119,6 +121,13 @@ func (x *ListTransitionsResponse) GetLatestEpoch() uint32 {
 		return x.LatestEpoch
 	}
 	return 0
+}
+
+func (x *ListTransitionsResponse) GetFirstEpochSummary() []byte {
+	if x != nil {
+		return x.FirstEpochSummary
+	}
+	return nil
 }
 
 type SubmitChangeRequest struct {
@@ -487,10 +496,11 @@ const file_bulrush_v1_membership_proto_rawDesc = "" +
 	"bulrush.v1\"9\n" +
 	"\x16ListTransitionsRequest\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\rR\n" +
-	"firstEpoch\"^\n" +
+	"firstEpoch\"\x8e\x01\n" +
 	"\x17ListTransitionsResponse\x12 \n" +
 	"\vtransitions\x18\x01 \x03(\fR\vtransitions\x12!\n" +
-	"\flatest_epoch\x18\x02 \x01(\rR\vlatestEpoch\"-\n" +
+	"\flatest_epoch\x18\x02 \x01(\rR\vlatestEpoch\x12.\n" +
+	"\x13first_epoch_summary\x18\x03 \x01(\fR\x11firstEpochSummary\"-\n" +
 	"\x13SubmitChangeRequest\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\"r\n" +
 	"\x14SubmitChangeResponse\x12\x0e\n" +

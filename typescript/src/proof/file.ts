@@ -31,7 +31,8 @@ export async function verifyProofFile(trusted: Network, contents: string, thresh
   const network: Network = { ...trusted, epochs: [...trusted.epochs] };
   const threshold = parseThreshold(thresholdPercent);
   requireCondition(contents.length <= MAX_FILE_BYTES, `the proof file exceeds ${MAX_FILE_BYTES} bytes`);
-  const file = parseObject("the proof file", parseJson("the proof file", contents), [...FINAL_FIELDS, ...EXPIRY_FIELDS, ...BALANCE_FIELDS]);
+  const file = parseObject("the proof file", parseJson("the proof file", contents), [...FINAL_FIELDS, ...EXPIRY_FIELDS, ...BALANCE_FIELDS, "epoch_summary"]);
+  requireCondition(file.epoch_summary === undefined, "the proof file starts at an anchor, expected one that starts at the genesis; fetch it again without an anchor");
   requireCondition(equalBytes(parseHash("chain_id", file.chain_id), network.chainId), "the chain_id of the proof file is not that of the genesis");
   await addTransitions(network, 1, parseList("transitions", file.transitions ?? []).map((transition) => parseHex("transition", transition)));
   if (file.version === Version.balance) {
