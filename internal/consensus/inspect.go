@@ -33,8 +33,11 @@ func (c *Core) GetStallTime() (since time.Duration, isStalled bool) {
 	return c.pacemaker.GetEntryTime(), c.isStalled()
 }
 
-// IsCertificationStalled reports whether rounds go on without a quorum that would certify a block.
-func (c *Core) IsCertificationStalled() bool { return c.pacemaker.IsCertificationStalled() }
+// IsCertificationStalled reports whether rounds go on without a quorum that would certify a block. A node that cannot
+// sign detects no overdue certificate and completes none, so it leaves the verdict to the others.
+func (c *Core) IsCertificationStalled() bool {
+	return !c.canSign() || c.pacemaker.IsCertificationStalled()
+}
 
 // ListEvidence returns the recorded and the unrecorded evidence.
 func (c *Core) ListEvidence() []*chain.Evidence {

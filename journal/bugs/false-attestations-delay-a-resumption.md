@@ -29,3 +29,14 @@ With both changes, the slowest of 250 seeds with `false_attestations` at 25 vali
 
 **It came back** in 18 of 150 schedules of one such scenario. Rounds in which the backoff was suspended did not count, and the restarted validator asked its peers once a second.
 Counting every round with an overdue certificate left 7, asking every 250 ms in a small network left 13, and both leave 3. In the one that we traced, the validator still waited for the 5 s. A stall takes the reports of all 16 other honest validators there.
+
+**The remaining causes** were both missing reports, found by logging each response to the restarted validator:
+
+| cause | fix | schedules above 10 rounds |
+| --- | --- | --- |
+| One or two honest validators had confirmed a competing proposal, and needed a tip's endorsements to go on. Those take a quorum too, so they stayed in one round and counted no overdue ones. | An overdue certificate in a stalled round is a stall. | 4 of 150 before, and 0 of 400 after |
+| In `attacks` seed 3020273 four validators restart. Without units of their own they saw no overdue certificate, and the honest holders were no quorum without them. | A validator that cannot sign reports a stall, as it already counted for itself. | 34 of 40 before, and 0 of 60 after |
+
+Neither lets hostile validators cause a resumption that they could not cause before: the validators without a lease already counted toward the other condition, with which a third suffices.
+Reporting a stall after two bundles without an aligned quorum changed no schedule, and was not committed.
+The tests are `TestLongRestartBesideAHostileThirdResumesInTime` and `TestRestartedValidatorsCountInEachOthersStall`.

@@ -64,9 +64,10 @@ func (p *Pacemaker) RecordReturn(validator chain.ValidatorIndex, weight chain.We
 	p.exemptRoundCount += 1 + int(weight*sharedReturnRounds/p.config.TotalWeight)
 }
 
-// IsCertificationStalled reports whether a certificate has been overdue for backoffDoublingRounds rounds, delayed or not.
+// IsCertificationStalled reports whether a certificate has been overdue for backoffDoublingRounds rounds, delayed or not,
+// or is overdue in a stalled round. A validator that waits for a quorum's endorsements of a tip counts no further rounds.
 func (p *Pacemaker) IsCertificationStalled() bool {
-	return p.overdueRoundCount >= backoffDoublingRounds
+	return p.overdueRoundCount >= backoffDoublingRounds || (p.backoff != backoffNone && p.attempt >= StalledAttempt)
 }
 
 // IsCertificateOverdue reports whether the backoff applies, and so reads Progress.IsQuorumAligned.

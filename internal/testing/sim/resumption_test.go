@@ -206,21 +206,28 @@ func TestAttackScenariosThatResumedAfterElevenRoundsResumeInTime(t *testing.T) {
 	}
 }
 
-// Eight of 25 validators sign no certificate, so each one needs the validator that has restarted.
-func TestLongKnownIssueRestartBesideAHostileThirdResumesLate(t *testing.T) {
+// Eight of 25 validators sign no certificate, so each one needs the validator that has restarted. So do the
+// endorsements of a tip, for which some honest validators wait in one round.
+func TestLongRestartBesideAHostileThirdResumesInTime(t *testing.T) {
 	t.Parallel()
 	testutil.RequireLongTests(t)
-	testutil.ExpectFailure(t, "a restarted validator that every certificate needs resumes after over 10 rounds", func() error {
-		for seed := range uint64(60) {
-			scenario := GenerateAttackScenario(94008922, 25)
-			scenario.Seed, scenario.StopsAtResumption = seed, true
-			if violation := Run(scenario, Options{}).Violation; violation != nil {
-				if violation.Check != CheckResumption {
-					t.Fatal(violation)
-				}
-				return violation
-			}
+	runSchedules(t, 94008922, 25, 60)
+}
+
+// Four validators restart beside a third with bloated_units. The honest holders are no quorum without the reports of the other three.
+func TestRestartedValidatorsCountInEachOthersStall(t *testing.T) {
+	t.Parallel()
+	runSchedules(t, 3020273, 0, 3)
+}
+
+// runSchedules runs one attack scenario up to its resumption, with scheduleCount message schedules.
+func runSchedules(t *testing.T, scenarioSeed uint64, validatorCount int, scheduleCount uint64) {
+	t.Helper()
+	for seed := range scheduleCount {
+		scenario := GenerateAttackScenario(scenarioSeed, validatorCount)
+		scenario.Seed, scenario.StopsAtResumption = seed, true
+		if result := runChecked(t, scenario); len(result.FaultCounts) < 2 {
+			t.Fatalf("schedule %d has the faults %v, expected a restart and an attack", seed, result.FaultCounts)
 		}
-		return nil
-	})
+	}
 }
