@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/node"
 	"github.com/bulrush-network/bulrush/internal/node/config"
 	"github.com/bulrush-network/bulrush/internal/node/home"
+	"github.com/bulrush-network/bulrush/internal/payments/proof"
 	"github.com/bulrush-network/bulrush/internal/storage/fileio"
 	"github.com/bulrush-network/bulrush/types"
 )
@@ -197,7 +198,8 @@ func newExportCommand() *cobra.Command {
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\n", *path)
 		if summary.SealRoot != (chain.Hash{}) {
-			fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Publish it with the new genesis, for `bulrush resolve --seal`.\n", *path+node.SealFileSuffix)
+			fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %[1]s%s. Publish both with the new genesis, for `bulrush resolve --seal` and `bulrush history --seal`.\n",
+				*path+node.SealFileSuffix, proof.SealTransfersSuffix)
 		}
 		printExport(command.OutOrStdout(), &summary)
 		if !*isDraft {

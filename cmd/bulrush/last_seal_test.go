@@ -62,6 +62,7 @@ func TestPaymentsOfAnExportedChainAreResolvedWithItsLastSeal(t *testing.T) {
 	requireMatch(t, w.runCommand(resolve, "paid.json", "export.csv.seal", "second"), "final in the export: applied at height")
 	timeAndFee := requireMatch(t, paidOutput, `time \S+\nfee [1-9]\d*`)[0]
 	requireMatch(t, w.runCommand(resolve, "paid.json", "export.csv.seal", "second"), regexp.QuoteMeta(timeAndFee)+`\b`)
+	w.requireSealedHistory(requireMatch(t, paidOutput, `height (\d+)`)[1], payer, payee)
 	seal, err := os.ReadFile(w.getPath("export.csv.seal"))
 	testutil.RequireNoError(t, err)
 	// Without its fees and blocks, a seal has the format and the root of an earlier release.
@@ -78,4 +79,22 @@ func TestPaymentsOfAnExportedChainAreResolvedWithItsLastSeal(t *testing.T) {
 	w.requireFailure("damaged or belongs to another export", resolve, "paid.json", "omitting.seal", "second")
 	w.requireFailure("not the seal of an export", resolve, "paid.json", "export.csv", "second")
 	w.requireFailure("has no predecessor_seal_root", resolve, "pending.json", "export.csv.seal", "first")
+}
+
+// requireSealedHistory reads the payment of 5,000 at height from export.csv.seal, while no node runs.
+func (w *workspace) requireSealedHistory(height, payer, payee string) {
+	w.t.Helper()
+	const flags = " --seal export.csv.seal --genesis second/genesis.json --from %s"
+	row := requireMatch(w.t, w.runCommand("history %s --csv"+flags, payee, height), `^time,.*\n[^,]+,`+height+`,0,\w+,applied,\w+,\w+,5000,1,$`)[0]
+	if sent := w.runCommand("history %s --csv"+flags, payer, height); sent != row {
+		w.t.Errorf("the payer's history is %q, expected %q", sent, row)
+	}
+	requireMatch(w.t, w.runCommand("history %s --json"+flags, transfer.TreasuryAddress, height), `"collected_fees":1\b`)
+	requireMatch(w.t, w.runCommand("blocks --details --json"+flags, height), `"amount":5000\b`)
+	w.requireFailure("where the chain ends", "blocks --to 1000000"+flags, height)
+
+	const name = "export.csv.seal" + proof.SealTransfersSuffix
+	intact := w.readFile(name)
+	w.writeFile(name, intact[:len(intact)-transfer.Size])
+	w.requireFailure("damaged or belongs to another export", "history %s"+flags, payee, height)
 }

@@ -45,12 +45,16 @@ func newBlocksCommand() *cobra.Command {
 	flags.Var(decimalFlag{(*uint64)(&blocks.To)}, "to", "the last height; it must become final within --timeout (default: the latest final block)")
 	flags.BoolVar(&blocks.WithTransfers, "details", false, "also print each transfer's sender, recipient, amount and reference")
 	isFollowing := flags.Bool("follow", false, "wait for new blocks without a timeout")
+	sealPath := current.addSealFlag("follow", "threshold")
 	command.RunE = func(*cobra.Command, []string) error {
+		if blocks.To != 0 && blocks.From > blocks.To {
+			return fmt.Errorf("--from %d is above --to %d", blocks.From, blocks.To)
+		}
+		if flags.Changed("seal") {
+			return current.printSealedBlocks(*sealPath, blocks)
+		}
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) error {
 			blocks.Threshold = current.getThreshold()
-			if blocks.To != 0 && blocks.From > blocks.To {
-				return fmt.Errorf("--from %d is above --to %d", blocks.From, blocks.To)
-			}
 			if *isFollowing {
 				return current.printBlocks(network, connected.StreamBlocks(command.Context(), blocks))
 			}

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,12 +41,16 @@ func newHistoryCommand() *cobra.Command {
 	flags.Bool("skip-blocks", false, "")
 	flags.Lookup("skip-blocks").Hidden = true
 	command.MarkFlagsMutuallyExclusive("csv", "json")
+	sealPath := current.addSealFlag("since")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if flags.Changed("skip-blocks") {
 			command.PrintErrln("warning: --skip-blocks has no effect; only blocks from before rules version 2 are read, and --from or --since omits them")
 		}
 		if err := query.validateFlags(); err != nil {
 			return err
+		}
+		if flags.Changed("seal") {
+			return query.printSealedHistory(*sealPath, arguments[0])
 		}
 		return current.runWithClient(func(ctx context.Context, connected *client.Client, network *client.Network) (err error) {
 			if query.selected.Address, err = parseAddressArgument(network, arguments[0]); err != nil {
@@ -101,11 +106,18 @@ func (q *historyQuery) isSelected(entry *client.HistoryEntry) bool {
 	return !q.command.Flags().Changed("reference") || (entry.Transfer != nil && entry.Transfer.Reference.String() == q.reference)
 }
 
-func (q *historyQuery) printHistory(ctx context.Context, connected *client.Client, network *client.Network) (err error) {
+func (q *historyQuery) printHistory(ctx context.Context, connected *client.Client, network *client.Network) error {
 	isEmpty, err := q.narrowRange(ctx, connected)
 	if err != nil {
 		return err
+	} else if isEmpty {
+		return q.printEntries(network, iterateElements[client.HistoryEntry](nil))
 	}
+	q.selected.Timeout = q.timeout
+	return q.printEntries(network, connected.StreamHistory(q.command.Context(), q.selected))
+}
+
+func (q *historyQuery) printEntries(network *client.Network, entries iter.Seq2[client.HistoryEntry, error]) (err error) {
 	printEntry := func(output *positionedOutput) error { return q.printOutput(output, "%s\n", output) }
 	if q.isCSV {
 		// The writer keeps its first error.
@@ -119,11 +131,7 @@ func (q *historyQuery) printHistory(ctx context.Context, connected *client.Clien
 			err = errors.Join(err, writer.Error())
 		}()
 	}
-	if isEmpty {
-		return nil
-	}
-	q.selected.Timeout = q.timeout
-	for entry, err := range connected.StreamHistory(q.command.Context(), q.selected) {
+	for entry, err := range entries {
 		if err == nil && q.isSelected(&entry) {
 			err = printEntry(buildHistoryOutput(network, &entry))
 		}

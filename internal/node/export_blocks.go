@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -92,6 +93,9 @@ func (s *exportedState) writeLastSeal(path string, network *chain.Network) (chai
 	if seal.Blocks, err = s.listLastBlocks(); err == nil {
 		err = s.addSegments(network, seal.Blocks)
 	}
+	if err == nil {
+		err = fileio.WriteAtomically(path+proof.SealTransfersSuffix, func(writer io.Writer) error { return seal.WriteTransfers(writer, s.listTransfers) })
+	}
 	if err != nil {
 		return chain.Hash{}, err
 	}
@@ -125,6 +129,23 @@ func (s *exportedState) listLastBlocks() (blocks []proof.SealedBlock, _ error) {
 	}
 	slices.Reverse(blocks)
 	return blocks, nil
+}
+
+// listTransfers returns the ordered transfers of one of listLastBlocks.
+func (s *exportedState) listTransfers(height chain.Height) (transfers []transfer.Transfer, _ error) {
+	record := s.findRecord(height)
+	if record == nil {
+		return nil, fmt.Errorf("block %d has become unreadable; repeat the export", height)
+	}
+	payload, err := s.ledger.DecodePayload(record.Payload)
+	if err != nil {
+		return nil, fmt.Errorf("decode block %d: %w", height, err)
+	}
+	ordered, err := payload.(*ledger.Payload).ListOrdered(record.Outcomes)
+	for index := range ordered {
+		transfers = append(transfers, ordered[index].Transfer)
+	}
+	return transfers, err
 }
 
 // addSegments gives each of blocks the content of its own seal, unless a block with one of those keys is pruned.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,12 @@ func TestExportIncludesABlockThatAnotherNodeCanHaveReported(t *testing.T) {
 		_, isOrdered := seal.LookupTransfer(result.Transfer.ExpiresAt, result.ID)
 		if block, index := seal.FindOutcome(result.ID); !isOrdered || block == nil || block.Outcomes[index] != transfer.Applied {
 			t.Errorf("the seal has the transfer: %t, in block %+v, expected it to be applied", isOrdered, block)
+		}
+		content, err := os.ReadFile(path + SealFileSuffix + proof.SealTransfersSuffix)
+		testutil.RequireNoError(t, err)
+		transfers, err := seal.ReadTransfers(bytes.NewReader(content))
+		if err != nil || !slices.ContainsFunc(slices.Concat(transfers...), func(listed transfer.Transfer) bool { return listed.Recipient == result.Transfer.Recipient }) {
+			t.Errorf("the seal's transfers are %v with error %v, expected that of block %d", transfers, err, result.Height)
 		}
 		// The home must not serve that block.
 		if storedHeight := only.readStoredHeight(t); storedHeight != summary.FinalHeight {

@@ -32,6 +32,6 @@ Exporting the support of the whole rebuilt DAG would also be correct, but gains 
 - With over two-thirds of the homes lost, no correct export exists: the lost ones were a quorum. `--accept-risk` then builds without the seal root, so no payment is called expired.
 - The same flag is the only way if the remaining third is split over two branches, or over both sides of an uncertified block that moves a lease. Either branch can then be the final one.
 - Without a halt, histories and deposit streams lack the exported blocks that have no certificate (`TestKnownIssueHistoryLacksTheLastExportedBlocks`). Their entries need a quorum's proof, which may never have existed and which retired homes cannot sign.
-  A fix needs another source of trust in every client: the successor's genesis, and a seal with whole transfers. It is not built.
+  So [`history --seal` and `blocks --seal`](../bugs/exported-blocks-had-no-history.md) list them against the successor's genesis. The client libraries have no such source of trust.
 - A hostile exporter can state a lower block. The argument needs a third of *honest* weight, so every further export adds margin. Statements are not signed by the old keys, which would not stop that.
 - A disk image of a home, a false `confirm-moved-home` and an accepted rebuild can sign again, as they can at any time.
