@@ -249,3 +249,45 @@ func TestRebuildSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 		crashed.closeArchive()
 	}
 }
+
+// startRangeArchive returns an archive with all samples, but only the latest states and the blocks from firstHeight on.
+func startRangeArchive(t *testing.T) (archive *durableArchive, firstHeight chain.Height) {
+	archive, firstHeight = newDurableArchive(t), blocksPerDay+10
+	archive.appendBusyBlocks(3 * blocksPerDay)
+	archive.checkError(archive.config.Ledger.Flush())
+	var records []*blockstore.Record
+	for height := firstHeight; height <= 3*blocksPerDay; height++ {
+		record, err := archive.store.ReadRecord(height)
+		archive.checkError(err)
+		records = append(records, record)
+	}
+	archive.heights.First = firstHeight
+	archive.restartWithout(ledgerDirectory, "head-000000000000000000[0-8]?")
+	archive.restartWithout("/blocks", "*")
+	archive.checkError(archive.store.Prepend(records))
+	return archive, firstHeight
+}
+
+func TestRangeArchiveServesCopiedSamples(t *testing.T) {
+	archive, firstHeight := startRangeArchive(t)
+	earlier, later, err := archive.FindStateSamples(t.Context(), pooltest.GetAddress(busyAccount), firstHeight)
+	if err != nil || earlier.Encoded == nil || later.CommitHeight-earlier.CommitHeight > ledger.SampleInterval/busyEntryCount+1 {
+		t.Errorf("the samples are at heights %d and %d with error %v, expected adjacent ones", earlier.CommitHeight, later.CommitHeight, err)
+	}
+}
+
+func TestKnownIssueRangeArchiveLacksTheStatesBeforeItsRestore(t *testing.T) {
+	archive, firstHeight := startRangeArchive(t)
+	archive.restartWithout(filepath.Join(indexDirectory, sampleDirectory), "*")
+	if missing := archive.ListMissingStates(); missing.Contains(firstHeight) {
+		t.Fatalf("the archive waits for the states at heights %s, which it cannot rebuild", missing)
+	}
+	archive.checkError(archive.newStateRebuild().rebuildMissingStates(t.Context()))
+	testutil.ExpectFailure(t, "no stored state precedes the range's blocks", func() error {
+		_, later, err := archive.FindStateSamples(t.Context(), pooltest.GetAddress(busyAccount), firstHeight)
+		if archive.checkError(err); later.Encoded == nil {
+			return fmt.Errorf("no sample follows height %d", firstHeight)
+		}
+		return nil
+	})
+}

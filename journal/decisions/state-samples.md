@@ -41,6 +41,7 @@ That is 3 GB a day at 3,000 transfers a second, beside the archive's 48 GB. Othe
 
 ## Limits
 
-- An archive whose range starts above height 1 cannot execute the blocks below its first state. It has samples only from its restore on, and is ready without the others. The archive from which it was split keeps its own, and still serves them.
+- An archive whose range starts above height 1 cannot execute the blocks below its first state. It has samples only from its restore on, and is ready without the others. The archive from which it was split keeps its own and still serves them, and their files can be copied.
+  Fetching the lower blocks would work, but each new range would then download and execute the whole chain. It is not built.
 - Without samples, which an archive of 0.5.0 never sends, a client holds all entries between two daily states.
 - The first rebuild after an upgrade executes the whole chain, and `/readyz/archive` fails meanwhile.

@@ -36,7 +36,7 @@ func TestKnownIssueFullBucketPreventsAProofOfAbsence(t *testing.T) {
 		return err
 	}
 	testutil.RequireNoError(t, proveAbsence(keyCount-1))
-	testutil.ExpectFailure(t, "chosen addresses fill a bucket, so a statement has no opening state from before its account existed", func() error {
+	testutil.ExpectFailure(t, "chosen addresses fill a bucket, so its unused addresses have no proof of absence", func() error {
 		err := proveAbsence(keyCount/accountproof.CountBuckets(accountCount) - 1)
 		if err != nil && !strings.Contains(err.Error(), "bytes, expected at most") {
 			t.Fatalf("the error is %v, expected none or one about the proof's size", err)
