@@ -164,7 +164,7 @@ func OpenApplication(network *chain.Network, fileSystem storage.FS, directory st
 	} else if err != nil {
 		return nil, err
 	}
-	return app, app.loadState(state)
+	return app, app.loadStateFile(state)
 }
 
 // IsExecuted reports whether entry was executed.
@@ -293,9 +293,9 @@ func (a *Application) loadState(state []byte) error {
 	return nil
 }
 
-func (a *Application) writeState(state []byte) error {
+func (a *Application) writeState(state []byte, older ...*snapshot) error {
 	if a.fileSystem == nil {
 		return nil
 	}
-	return storage.WriteFile(a.fileSystem, a.statePath, state)
+	return storage.WriteFile(a.fileSystem, a.statePath, a.encodeStateFile(state, older))
 }

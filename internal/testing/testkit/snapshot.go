@@ -3,10 +3,13 @@ package testkit
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
+	"github.com/bulrush-network/bulrush/internal/chain/codec"
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
@@ -46,23 +49,56 @@ func (a *Application) takeSnapshot() (chain.Hash, error) {
 			}
 		}
 		state := appendEntries(a.commit.Append(nil), a.executed)
-		if err := a.writeState(state); err != nil {
-			return chain.Hash{}, err
-		}
-		a.durableHeight = a.commit.Height
 		a.snapshotMutex.Lock()
 		first := max(0, len(a.snapshots)+1-servedSnapshotCount)
 		if first > 0 && a.snapshots[first-1].isBeingRead {
 			first--
 		}
 		older := slices.DeleteFunc(slices.Clone(a.snapshots[:first]), func(old *snapshot) bool { return old.height != a.checkpointSnapshotHeight })
-		a.snapshots = append(append(older, a.snapshots[first:]...), newSnapshot(a.commit.Height, state))
+		older = append(older, a.snapshots[first:]...)
+		a.snapshotMutex.Unlock()
+		if err := a.writeState(state, older...); err != nil {
+			return chain.Hash{}, err
+		}
+		a.durableHeight = a.commit.Height
+		a.snapshotMutex.Lock()
+		a.snapshots = append(older, newSnapshot(a.commit.Height, state))
 		for _, kept := range a.snapshots {
 			kept.isBeingRead = false
 		}
 		a.snapshotMutex.Unlock()
 	}
 	return chain.HashParts(chain.DomainSnapshot, a.snapshots[len(a.snapshots)-1].manifest), nil
+}
+
+// encodeStateFile lets a restarted application serve the older snapshots, as the ledger does. Each is stored as its
+// commit and its size, since its entries are a prefix of those of state.
+func (a *Application) encodeStateFile(state []byte, older []*snapshot) []byte {
+	encoded := codec.AppendCount(binary.AppendUvarint(nil, uint64(a.checkpointSnapshotHeight)), len(older))
+	for _, old := range older {
+		reader := codec.NewReader(old.state)
+		commit := chain.ReadCommit(reader)
+		encoded = binary.AppendUvarint(commit.Append(encoded), uint64(reader.Len()))
+	}
+	return append(encoded, state...)
+}
+
+func (a *Application) loadStateFile(encoded []byte) error {
+	reader := codec.NewReader(encoded)
+	a.checkpointSnapshotHeight = chain.Height(reader.ReadUvarint(math.MaxUint64))
+	commits := make([]chain.Commit, reader.ReadCount(len(encoded), 1))
+	sizes := make([]uint64, len(commits))
+	for index := range commits {
+		commits[index], sizes[index] = chain.ReadCommit(reader), reader.ReadUvarint(uint64(len(encoded)))
+	}
+	if err := a.loadState(reader.ReadBytes(reader.Len())); err != nil {
+		return err
+	}
+	entries := appendEntries(nil, a.executed)
+	for index, commit := range commits {
+		a.snapshots = slices.Insert(a.snapshots, index, newSnapshot(commit.Height, append(commit.Append(nil), entries[:sizes[index]]...)))
+	}
+	return nil
 }
 
 func (a *Application) findSnapshot(height chain.Height) *snapshot {
