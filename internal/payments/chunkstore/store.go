@@ -107,6 +107,8 @@ func Open(config Config) *Store {
 		}
 		s.deleteFile(loaded.path)
 	}
+	// The limit may have been lowered to free a full disk.
+	s.enforceMaxBytes()
 	return s
 }
 

@@ -117,6 +117,11 @@ func (s *Store) publishFile(writer *fileWriter) {
 	s.diskBytes.Add(writer.written.size - writer.file.size)
 	writer.file.fileContent = writer.written
 	s.mutex.Unlock()
+	s.enforceMaxBytes()
+}
+
+// enforceMaxBytes requires writeMutex.
+func (s *Store) enforceMaxBytes() {
 	if isOverLimit := func(*file) bool { return s.diskBytes.Load() > s.config.MaxBytes }; s.config.MaxBytes != 0 && isOverLimit(nil) {
 		s.removeFiles(isOverLimit)
 	}

@@ -73,14 +73,16 @@ func (s *Store) pruneThrough(limit chain.Height, indexBytes int64) (isUnderCap b
 	return float64(blockBytes) <= maxBlockBytes, s.removeSegments(pruned...)
 }
 
-// isDiskFull reports whether the disk lacks the space for one segment and Config.MigrationBytes.
+// isDiskFull reports whether the disk lacks the space for Config.MigrationBytes, and one segment or the next state of the executor.
 func (s *Store) isDiskFull() (bool, error) {
 	// Open deletes the file if this fails to.
 	path := s.getPath("free-space.tmp")
 	file, err := s.config.FS.Create(path)
 	if err == nil {
 		zeros := make([]byte, s.segmentBytes)
-		for size := s.segmentBytes + s.config.MigrationBytes; size > 0 && err == nil; size -= s.segmentBytes {
+		// A low cap makes the segments much smaller than a state, whose interrupted write has left some space.
+		requiredBytes := max(s.segmentBytes, min(s.config.State.GetDiskUsage(), maxSegmentBytes))
+		for size := requiredBytes + s.config.MigrationBytes; size > 0 && err == nil; size -= s.segmentBytes {
 			_, err = file.WriteAt(zeros[:min(size, s.segmentBytes)], max(0, size-s.segmentBytes))
 		}
 		err = errors.Join(err, file.Close(), s.config.FS.Remove(path))
