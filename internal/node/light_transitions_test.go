@@ -213,7 +213,7 @@ func TestKnownIssueLateSignatureOfARemovedValidatorRaisesNoTransition(t *testing
 	isDropping.Store(false)
 	g.waitForRole(3, g.nodes[3].key, "observing")
 	g.waitForSecondEra(0)
-	testutil.ExpectFailure(t, "no node has a certificate of the last block with all signers", func() error {
+	testutil.ExpectOccasionalFailure(t, "no node has a certificate of the last block with all signers", func() error {
 		if threshold := g.getTransitionThreshold(0); threshold != chain.MaxThreshold {
 			return fmt.Errorf("the transition has %d%%, expected %d%%", threshold, chain.MaxThreshold)
 		}

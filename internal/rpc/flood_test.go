@@ -149,7 +149,7 @@ func TestPlainRequestToTLSListenerGetsAnExplanation(t *testing.T) {
 }
 
 // docs/threat-model.md states this limit.
-func TestLimitConnectionFloodDelaysNewConnections(t *testing.T) {
+func TestKnownIssueConnectionFloodDelaysNewConnections(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	var delay time.Duration
 	testutil.RunInBubble(t, func(t *testing.T) {

@@ -155,7 +155,7 @@ func TestTinyChunksArePaced(t *testing.T) {
 }
 
 // docs/threat-model.md states this limit.
-func TestLimitFloodBeyondBothBudgetsDelaysNewConnections(t *testing.T) {
+func TestKnownIssueFloodBeyondBothBudgetsDelaysNewConnections(t *testing.T) {
 	const frameUnknown, hostCount, attemptCount = 0x55, 250, 50
 	ledger := rpctest.NewChain(t, "test")
 	flood := append(buildUnreadRequests(0, ""), bytes.Repeat(appendFrame(nil, frameUnknown, 0, 0, strings.Repeat("x", 255)), 40)...)
@@ -192,7 +192,7 @@ func TestLimitFloodBeyondBothBudgetsDelaysNewConnections(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 		}
 	})
-	testutil.ExpectFailure(t, "a new connection cannot be distinguished from those of a flood before its first request", func() error {
+	testutil.ExpectOccasionalFailure(t, "a new connection cannot be distinguished from those of a flood before its first request", func() error {
 		if failureCount > 0 {
 			return fmt.Errorf("%d of %d calls on new connections took over 10ms, expected none", failureCount, attemptCount)
 		}

@@ -159,7 +159,7 @@ type addressedSocket struct {
 func (s addressedSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, s.host)} }
 
 // docs/threat-model.md states this limit.
-func TestLimitHandshakeFloodDelaysNewClients(t *testing.T) {
+func TestKnownIssueHandshakeFloodDelaysNewClients(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
 	var delay time.Duration
@@ -181,7 +181,7 @@ func TestLimitHandshakeFloodDelaysNewClients(t *testing.T) {
 		testutil.RequireNoError(t, runHandshake(1))
 		delay = time.Since(start)
 	})
-	testutil.ExpectFailure(t, "a new client cannot be distinguished from the addresses of a flood before its handshake", func() error {
+	testutil.ExpectOccasionalFailure(t, "a new client cannot be distinguished from the addresses of a flood before its handshake", func() error {
 		if delay > time.Second {
 			return fmt.Errorf("the handshake took %s, expected at most 1s", delay)
 		}

@@ -20,7 +20,9 @@ func runRestoreWithoutLog(t *testing.T) (store *blockstore.Store, reportedHeight
 	scenario.script = func(r *run) {
 		subject = r.nodes[0]
 		r.runWhen(func() bool {
-			return r.now > 2*time.Second && subject.heights[1] > subject.store.GetLatestCertificate().Commit.Height
+			// Peers keep the certificate of a snapshot's height after they have pruned its block.
+			return r.now > 2*time.Second && subject.heights[1] > subject.store.GetLatestCertificate().Commit.Height &&
+				uint64(subject.heights[1])%uint64(scenario.Parameters.SnapshotInterval) == 2
 		}, func() {
 			reportedHeight = subject.heights[1]
 			r.remainingFaults++

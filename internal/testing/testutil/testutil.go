@@ -48,12 +48,18 @@ func GetProcessTime(tb testing.TB) time.Duration {
 }
 
 // ExpectFailure runs reproduce, which returns an error if the known issue with the given description
-// occurs. The test is skipped with that error, or passes with a note if the issue did not occur in this run.
+// occurs. The test is skipped with that error, and fails if the issue did not occur.
 func ExpectFailure(tb testing.TB, description string, reproduce func() error) {
 	tb.Helper()
-	err := reproduce()
-	if err != nil {
+	ExpectOccasionalFailure(tb, description, reproduce)
+	tb.Errorf("the known issue did not occur, so it is fixed or the test no longer triggers it: %s", description)
+}
+
+// ExpectOccasionalFailure is ExpectFailure for an issue that depends on real time or on the order
+// of goroutines. The test passes if the issue did not occur in this run.
+func ExpectOccasionalFailure(tb testing.TB, description string, reproduce func() error) {
+	tb.Helper()
+	if err := reproduce(); err != nil {
 		tb.Skipf("expected failure: %s: %v", description, err)
 	}
-	tb.Logf("known issue did not occur in this run: %s", description)
 }
