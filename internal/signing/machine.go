@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -313,6 +314,10 @@ func (m *Machine) advanceWithoutLease(now time.Duration, isDisplaced bool) {
 	switch {
 	case m.state == StateResumed:
 	case needsValidator && m.OwnsLease():
+		// A process that has just started or caught up knows of the stall only from the holders among its peers.
+		if slices.ContainsFunc(m.reports, func(report *receivedReport) bool { return report != nil && report.HoldsLease && report.IsStalled }) {
+			m.timers.repeatedStall = timer(now + StallTimeout)
+		}
 		m.setState(StateResumed)
 	case needsValidator && now >= m.progress.time+StallTimeout:
 		m.setState(StateNeedsOverride)

@@ -166,3 +166,17 @@ func TestStallThatResumesBrieflyIsReportedSooner(t *testing.T) {
 		}
 	}
 }
+
+// The process has fetched a certificate since its start, so it has seen no stall of its own.
+func TestResumedProcessReportsTheNextStallSooner(t *testing.T) {
+	network, _ := testkit.NewNetwork([]chain.Weight{1, 1, 1, 1}, chain.GetDefaultParameters())
+	machine := NewMachine(Config{Network: network, Key: testkit.NewSigner(0)}, NewFirstHome(), network.GetEraStart(nil), 0)
+	for peer := range chain.ValidatorIndex(2) {
+		machine.HandleReport(time.Second, peer+1, Report{HoldsLease: true, IsStalled: true})
+	}
+	machine.Advance(time.Second, Input{CertifiedHeight: 1, IsCurrent: true})
+	machine.Advance(2*time.Second, Input{CertifiedHeight: 2, IsCurrent: true})
+	if report := machine.BuildReport(2*time.Second+repeatedStallTimeout, 0); machine.GetState() != StateResumed || !report.IsStalled {
+		t.Errorf("the report is %+v in state %s, expected a stall in state %s", report, machine.GetState(), StateResumed)
+	}
+}

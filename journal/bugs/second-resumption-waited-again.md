@@ -9,3 +9,5 @@ The first did so, and its units certified one block from before the stall. That 
 because a disk image could then resume its lease on a growing chain. A resumption by the lease's own home is safe at any time.
 
 **Test.** `TestStallThatResumesBrieflyIsReportedSooner`. The race on real processes needs a window of about 100 ms, so no scenario repeats it.
+
+**Remainder.** In seed 4012706 of the suite `changes`, the first validator had fetched a certificate just after its start. So it had seen no stall of 5 s itself, and its report took another 5 s. A process that resumes among stalled peers now counts that as its stall (`TestResumedProcessReportsTheNextStallSooner`).
