@@ -66,10 +66,12 @@ func (r *Replica) sendEpochNotice(peer transport.PeerID, purpose noticePurpose) 
 	r.config.Transport.Send(peer, transport.LaneLive, encodeEpochNotice(r.config.Network.Epoch, purpose))
 }
 
-// stateEpoch precedes all other messages on a new connection.
+// stateEpoch precedes all other messages on a new connection. A peer that states none is in epoch 0, whatever an earlier process has stated.
 func (r *Replica) stateEpoch(peer transport.PeerID) {
 	if int(peer) >= r.validators.Len() {
 		r.exchange.observers[peer] = 0
+	} else if sender := &r.exchange.validators[peer]; sender.epoch != 0 {
+		sender.epoch, sender.held = 0, futureMessages{}
 	}
 	if r.config.Network.Epoch != 0 {
 		r.sendEpochNotice(peer, noticeOnly)

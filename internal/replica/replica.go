@@ -187,7 +187,7 @@ func Open(config Config, now time.Duration) (*Replica, error) {
 	r.aggregation = newAggregationState(&config, r.self)
 	r.catchUp = catchup.NewClient(catchup.ClientConfig{
 		Network: config.Network, Self: r.getSelfID(), Verifier: config.Verifier, Store: config.Store, Executor: config.Application,
-		Transport: r.rules, Seed: r.random.Uint64(), Follow: !r.isValidator, HasUpstreams: config.HasUpstreams, Logger: config.Logger,
+		Transport: r.rules, Seed: r.random.Uint64(), Follow: !r.isValidator, HasUpstreams: config.HasUpstreams, QueryEpoch: r.queryEpoch, Logger: config.Logger,
 		FindHeldBlock: r.findHeldBlock, EstimateLiveBytes: r.estimateLiveBytes, ReplacePeer: config.Connections.ReplacePeer,
 		GetReportedHeight: r.getMaxReportedHeight,
 	})

@@ -61,6 +61,8 @@ type ClientConfig struct {
 	GetReportedHeight func() chain.Height
 	// EstimateLiveBytes, if set, returns the size of the live broadcast of a block of blockBytes.
 	EstimateLiveBytes func(blockBytes int) int
+	// QueryEpoch, if set, is called for a peer whose response needs an unknown epoch, since its notice may be lost.
+	QueryEpoch func(peer transport.PeerID)
 	// ReplacePeer, if set, may close a follower's connection to peer in favor of one to another validator.
 	ReplacePeer func(peer transport.PeerID)
 }
@@ -304,6 +306,9 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 
 // handleUnusableResponse returns err if it is fatal, and otherwise counts a failed attempt of the request key.
 func (c *Client) handleUnusableResponse(key request, peer transport.PeerID, err error) error {
+	if errors.Is(err, chain.ErrLaterEpoch) && c.config.QueryEpoch != nil && peer != c.config.Self {
+		c.config.QueryEpoch(peer)
+	}
 	switch {
 	// The replica fetches the later epoch if it exists.
 	case errors.Is(err, errUnavailable) || errors.Is(err, chain.ErrLaterEpoch):
@@ -321,6 +326,11 @@ func (c *Client) handleUnusableResponse(key request, peer transport.PeerID, err 
 	// One attempt counts as one failure, however often its peer repeats the response.
 	if c.findSentPoll(key, peer) >= 0 {
 		c.takeSentPoll(key, peer)
+	}
+	// Pushes have passed the height of this poll, which all peers may have pruned by now.
+	if key.query == queryCommits && key.height <= c.GetProvenCommit().Height {
+		c.removeRequest(key)
+		return nil
 	}
 	c.refusalCount++
 	if peer == c.holder && c.progressAt != c.now {
