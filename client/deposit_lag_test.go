@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"reflect"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,6 +117,43 @@ func TestEvictionKeepsTheCountsOfADepositStream(t *testing.T) {
 		client.histories.addedSize.Store(maxCachedEntryCount - 2)
 		if count := countEntriesOfNextPage() + countEntriesOfNextPage(); count > 4 {
 			t.Errorf("two pages of one block downloaded %d entries, expected 4", count)
+		}
+	})
+}
+
+// busyArchiveBackend has no history entry and no block within a minute, and counts its open history calls.
+type busyArchiveBackend struct {
+	*rpctest.Chain
+	openCount atomic.Int64
+}
+
+func (b *busyArchiveBackend) ListAccountTransfers(ctx context.Context, _ api.HistoryRequest) (api.HistoryPage, error) {
+	b.openCount.Add(1)
+	defer b.openCount.Add(-1)
+	return api.HistoryPage{}, waitForDuration(ctx, time.Minute)
+}
+
+func (b *busyArchiveBackend) ReadBlock(ctx context.Context, _ Height, _ Percent, _ bool) (*api.Block, error) {
+	return nil, cmp.Or(waitForDuration(ctx, time.Minute), api.ErrNotFound)
+}
+
+func TestLateHistoriesLeaveTheArchivesBudgetToTheBlocks(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		backend := &busyArchiveBackend{Chain: buildChain(t, 3)}
+		client, _ := startClient(t, backend.Chain, Config{}, backend)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*depositWaitTime)
+		defer cancel()
+		for delay, expectedCount := range map[time.Duration]int64{depositWaitTime / 2: 3, 2 * depositWaitTime: 1} {
+			time.AfterFunc(delay, func() {
+				if count := backend.openCount.Load(); count != expectedCount {
+					t.Errorf("%d history calls are open after %s, expected %d", count, delay, expectedCount)
+				}
+			})
+		}
+		for _, err := range client.StreamDeposits(ctx, DepositRange{Addresses: []Address{getTestAddress(0), getTestAddress(1), getTestAddress(2)}}) {
+			if err == nil || ctx.Err() == nil {
+				t.Errorf("the stream yields the error %v before its deadline", err)
+			}
 		}
 	})
 }

@@ -146,7 +146,7 @@ func (r *depositReader) readHistoriesOrBlocks(ctx context.Context) error {
 	nextHeight.Store(uint64(first))
 	go func() {
 		defer close(done)
-		if page = r.readHistories(historyContext, first, length); page.err == nil && page.end.Height >= Height(nextHeight.Load()) {
+		if page = r.readHistories(historyContext, first, length, time.Now().Add(hedgeDelay)); page.err == nil && page.end.Height >= Height(nextHeight.Load()) {
 			cancelBlocks()
 		}
 	}()
@@ -160,15 +160,19 @@ func (r *depositReader) readHistoriesOrBlocks(ctx context.Context) error {
 	case <-time.After(hedgeDelay):
 	}
 	var blockErr error
+	endHeight := first + max(length, minCatchUpLength) // No page of the histories reaches it.
 	if blockContext.Err() == nil {
 		blockErr = r.readBlocks(blockContext, func() bool {
 			nextHeight.Store(uint64(r.next.Height))
 			select {
 			case <-done:
-				return r.next.Height < first+fallbackBlockCount
+				endHeight = min(endHeight, r.next.Height)
 			default:
-				return r.next.Height < first+length+fallbackBlockCount
+				if r.next.Height >= endHeight {
+					cancelHistories()
+				}
 			}
+			return r.next.Height < endHeight+fallbackBlockCount
 		})
 		if blockErr == nil || errors.Is(blockErr, errVisitStopped) {
 			cancelHistories()
@@ -195,7 +199,7 @@ func (r *depositReader) readHistoriesOrBlocks(ctx context.Context) error {
 
 // readHistories returns the entries from height first on. They cover at least length blocks,
 // or reach the final height, so that an archive cannot hold back the stream with short pages.
-func (r *depositReader) readHistories(ctx context.Context, first, length Height) countedPage {
+func (r *depositReader) readHistories(ctx context.Context, first, length Height, hedgeAt time.Time) countedPage {
 	if length > 1 && r.finalHeight < first {
 		heightContext, cancel := context.WithTimeout(ctx, archiveTimeout)
 		r.finalHeight, _ = r.GetFinalHeight(heightContext, r.threshold) // Without it, the page ends at the next state.
@@ -217,23 +221,39 @@ func (r *depositReader) readHistories(ctx context.Context, first, length Height)
 	}
 	// With leaked keys, a false count or entry in their epoch could hide a later deposit.
 	minStateHeight := r.findMinStateHeight(first)
-	histories := make([][]api.HistoryEntry, len(r.addresses))
+	histories, isComplete := make([][]api.HistoryEntry, len(r.addresses)), make([]bool, len(r.addresses))
 	var entryCount atomic.Int64
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxOpenProofGroupCount)
-	for index, address := range r.addresses {
-		reads.Go(func() error {
-			_, err := r.visitHistory(ctx, HistoryRange{Address: address, From: first, To: end.Height}, minStateHeight, func(entry *api.HistoryEntry) bool {
-				histories[index] = append(histories[index], *entry)
-				return entryCount.Add(1) <= maxPageEntryCount
-			})
-			if errors.Is(err, errVisitStopped) {
-				return errPageTooLong
+	readRemaining := func(ctx context.Context, maxOpenCount int) error {
+		reads, ctx := errgroup.WithContext(ctx)
+		reads.SetLimit(maxOpenCount)
+		for index, address := range r.addresses {
+			if isComplete[index] {
+				continue
 			}
-			return err
-		})
+			entryCount.Add(-int64(len(histories[index])))
+			histories[index] = nil
+			reads.Go(func() error {
+				_, err := r.visitHistory(ctx, HistoryRange{Address: address, From: first, To: end.Height}, minStateHeight, func(entry *api.HistoryEntry) bool {
+					histories[index] = append(histories[index], *entry)
+					return entryCount.Add(1) <= maxPageEntryCount
+				})
+				if isComplete[index] = err == nil; errors.Is(err, errVisitStopped) {
+					return errPageTooLong
+				}
+				return err
+			})
+		}
+		return reads.Wait()
 	}
-	err = reads.Wait()
+	// An archive divides its budget among the open calls, so the histories get only one beside that of the blocks.
+	parallelContext, cancelParallel := context.WithDeadline(ctx, hedgeAt)
+	defer cancelParallel()
+	if len(r.addresses) > 1 && parallelContext.Err() == nil {
+		err = readRemaining(parallelContext, maxOpenProofGroupCount)
+	}
+	if err == nil || time.Until(hedgeAt) < deadlineMargin {
+		err = readRemaining(ctx, 1)
+	}
 	return countedPage{slices.Concat(histories...), end, err}
 }
 

@@ -14,11 +14,12 @@ In Go, an eviction also dropped the states from which the next page counts, so e
 **Fix.** The same in both clients:
 
 - If the histories are late, the stream filters blocks beside them, and takes whichever page is ahead. A lagging stream that is on the blocks does not pause for a new attempt.
+  From then on the histories have one open call. With 16, the archive gave the blocks a seventeenth of its budget, and the first version of this fix had not caught up after 165 s.
 - A lagging stream requires a page of 1,024 blocks, or up to the final height. That length doubles while pages have few entries. A page of over 65,536 entries yields to the blocks.
 - A lagging block reader tries another node every 2 s, and an eviction keeps each address's last state.
 
 A deadline for the histories, without the race, was rejected: a slow link would then never finish a page, and it has even less capacity for blocks.
 
-**Tests.** `TestSlowArchiveDoesNotThrottleADepositStream`, `TestSlowHistoryYieldsToTheBlocks`, `TestPagesOfALaggingDepositStreamGrow`, `TestEvictionKeepsTheCountsOfADepositStream` and `deposit-lag.test.ts`.
+**Tests.** `TestSlowArchiveDoesNotThrottleADepositStream`, `TestSlowHistoryYieldsToTheBlocks`, `TestPagesOfALaggingDepositStreamGrow`, `TestLateHistoriesLeaveTheArchivesBudgetToTheBlocks`, `TestEvictionKeepsTheCountsOfADepositStream` and `deposit-lag.test.ts`.
 
 **Cost.** While the histories are late, the client downloads blocks too. A lying archive can still delay a current stream by 2 to 5 s, and make it filter blocks.
