@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"math"
 	"time"
 )
@@ -27,6 +28,9 @@ const (
 	// The network counts as overloaded for blockedDuration after no node had space for the backlog.
 	blockedDuration = 500 * time.Millisecond
 )
+
+// errExpiredUnsent is the Result.Err of a transfer that the Send methods replace.
+var errExpiredUnsent = errors.New("the transfer's lifetime passed before a node had space for it")
 
 // nodeWindow limits the open attempts at one node. The submitter's mutex guards it.
 type nodeWindow struct {
@@ -135,6 +139,16 @@ func (s *submitter) isExpired(checked *submission, now time.Time) bool {
 	return !expiryTime.After(now) || !expiryTime.After(s.blockTime)
 }
 
+// hadExpiredAtStart corrects isExpired by the block time of a later result, since the local clock may be slow.
+func (s *submitter) hadExpiredAtStart(checked *submission, now time.Time) bool {
+	return !checked.transfer.GetExpiryTime().After(s.blockTime.Add(checked.getStartTime().Sub(now)))
+}
+
+// hasExpiredUnsent reports whether the lifetime of ended has passed in the backlog, so that no node has seen it.
+func (s *submitter) hasExpiredUnsent(ended *submission) bool {
+	return ended.sendCount == 0 && !ended.wasExpiring && (s.isExpiring(ended) || s.isExpired(ended, time.Now()))
+}
+
 func (s *submitter) sendBacklog(now time.Time) {
 	s.sendQueue(&s.backlog, now)
 	s.sendQueue(&s.expiredBacklog, now)
@@ -143,6 +157,11 @@ func (s *submitter) sendBacklog(now time.Time) {
 // sendQueue sends the oldest submissions of queue while a node has space.
 func (s *submitter) sendQueue(queue *backlogQueue, now time.Time) {
 	for next := queue.findFirst(math.MaxInt64); next != nil; next = queue.findFirst(math.MaxInt64) {
+		if next.sendCount == 0 && !next.wasExpired && s.hadExpiredAtStart(next, now) {
+			next.wasExpired, next.wasExpiring = true, true
+			s.moveToBacklog(next)
+			continue
+		}
 		if next.sendCount == 0 && queue.isBlocked(now) && ((!next.wasExpiring && s.isExpiring(next)) || next.deadline.Sub(now) < min(s.hedging.delay, next.timeout/4*3)) {
 			s.finishSubmission(next, buildResult(StatusRefused, ReasonOverloaded, nil))
 			continue

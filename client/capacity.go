@@ -43,7 +43,9 @@ var ErrNoCapacity = errors.New("the network has no capacity for a further transf
 // capacityWaiter is a blocked call of WaitForCapacity.
 type capacityWaiter struct {
 	transferCount int
-	granted       chan struct{}
+	// calledAt is the start of the caller's payment.
+	calledAt time.Time
+	granted  chan struct{}
 }
 
 // capacityQueue holds the callers that wait to sign. The submitter's mutex guards the fields that are not atomic.
@@ -63,19 +65,19 @@ type capacityQueue struct {
 // this client. The caller should then sign and submit up to transferCount transfers. Calls return in their order. If there
 // is capacity, it returns nil even if ctx has ended. SendPayment and SendStoredPayment call it by themselves.
 func (c *Client) WaitForCapacity(ctx context.Context, transferCount int) error {
-	return c.submitter.waitForCapacity(ctx, max(transferCount, 1), math.MaxInt64)
+	return c.submitter.waitForCapacity(ctx, max(transferCount, 1), time.Now(), math.MaxInt64)
 }
 
 // waitForCapacity also fails if the client has had no terminal result during stallTimeout of the wait.
-func (s *submitter) waitForCapacity(ctx context.Context, transferCount int, stallTimeout time.Duration) error {
+func (s *submitter) waitForCapacity(ctx context.Context, transferCount int, calledAt time.Time, stallTimeout time.Duration) error {
 	queue := &s.capacity
 	if queue.grantedCount.Load() < queue.freeCount.Load() {
 		queue.grantedCount.Add(int64(transferCount))
 		return nil
 	}
-	waiter := &capacityWaiter{transferCount, make(chan struct{})}
+	waiter := &capacityWaiter{transferCount, calledAt, make(chan struct{})}
 	s.lockForCaller()
-	element := queue.waiters.PushBack(waiter)
+	element := queue.insertWaiter(waiter)
 	s.startQueueTimer()
 	s.unlockAndDeliverResults()
 	for remainingTime := stallTimeout; ; {
@@ -96,6 +98,18 @@ func (s *submitter) waitForCapacity(ctx context.Context, transferCount int, stal
 			return errors.Join(ErrNoCapacity, context.Cause(ctx))
 		}
 	}
+}
+
+// insertWaiter puts a payment that is signed again before those that began later.
+func (q *capacityQueue) insertWaiter(waiter *capacityWaiter) *list.Element {
+	if time.Since(waiter.calledAt) > maxBacklogWait {
+		for element := q.waiters.Front(); element != nil; element = element.Next() {
+			if element.Value.(*capacityWaiter).calledAt.After(waiter.calledAt) {
+				return q.waiters.InsertBefore(waiter, element)
+			}
+		}
+	}
+	return q.waiters.PushBack(waiter)
 }
 
 // countFreeCapacity returns the number of further transfers that the client would send soon.
@@ -166,9 +180,14 @@ func (q *capacityQueue) useGrant() {
 	}
 }
 
-// waitUntilSignable applies WaitForCapacity, unless the caller has set the payment's expiry or a limit of refusals.
-func (w *Wallet) waitUntilSignable(ctx context.Context, payment Payment, options SubmitOptions) error {
-	if payment.ExpiresIn != 0 || !payment.ScheduledAt.IsZero() || options.MaxRefusals != 0 {
+// waitsForCapacity is false if the caller has set the payment's expiry or a limit of refusals.
+func (p *Payment) waitsForCapacity(options SubmitOptions) bool {
+	return p.ExpiresIn == 0 && p.ScheduledAt.IsZero() && options.MaxRefusals == 0
+}
+
+// waitUntilSignable applies WaitForCapacity to a payment that began at calledAt.
+func (w *Wallet) waitUntilSignable(ctx context.Context, payment Payment, options SubmitOptions, calledAt time.Time) error {
+	if !payment.waitsForCapacity(options) {
 		return nil
 	}
 	if options.Timeout > 0 {
@@ -176,5 +195,5 @@ func (w *Wallet) waitUntilSignable(ctx context.Context, payment Payment, options
 		ctx, cancel = context.WithTimeoutCause(ctx, options.Timeout, fmt.Errorf("timeout of %s: %w", options.Timeout, context.DeadlineExceeded))
 		defer cancel()
 	}
-	return w.client.submitter.waitForCapacity(ctx, 1, max(options.Timeout, w.client.chainClock.window+DefaultTimeout))
+	return w.client.submitter.waitForCapacity(ctx, 1, calledAt, max(options.Timeout, w.client.chainClock.window+DefaultTimeout))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -124,27 +123,44 @@ func TestPaymentsAboveTheDefaultThresholdWaitUnsignedInAStall(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePaymentSignedAtTheStartOfAStallExpiresUnsent(t *testing.T) {
-	expectFailureInVirtualTime(t, "the backlog at the start of a stall outlives its expiry", func(t *testing.T) error {
+func TestPaymentSignedAtTheStartOfAStallIsSignedAgain(t *testing.T) {
+	runCases(t, map[string]bool{"SendPayment": false, "SendStoredPayment": true}, func(t *testing.T, isStored bool) {
 		const paymentCount, poolSize = 200, 50
-		ledger := rpctest.NewChain(t, "test")
-		ledger.AdvanceTime(0)
-		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: limitThroughput(ledger, poolSize, testWindow*3/4)})
+		ledger, start := rpctest.NewChain(t, "test"), time.Now()
+		produceBlocks(t, ledger, time.Second)
+		stalled := limitThroughput(ledger, poolSize, testWindow*3/4)
+		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+			if time.Since(start) < testWindow*3/4 {
+				stalled(ctx, request, deliver)
+			} else {
+				ledger.Submit(ctx, request, deliver)
+			}
+		}})
 		var calls sync.WaitGroup
-		var unsentCount atomic.Int64
+		var finalCount atomic.Int64
 		for range paymentCount {
 			calls.Go(func() {
-				result, err := client.NewWallet(getAccountKey(0)).SendPayment(t.Context(), testPayment, SubmitOptions{})
-				if err == nil && result.SendCount == 0 {
-					unsentCount.Add(1)
+				var result Result
+				var err error
+				wallet := client.NewWallet(getAccountKey(0))
+				if isStored {
+					result, err = wallet.SendStoredPayment(t.Context(), new(memoryStore), testPayment, SubmitOptions{})
+				} else {
+					result, err = wallet.SendPayment(t.Context(), testPayment, SubmitOptions{})
+				}
+				if result.Status == StatusFinal {
+					finalCount.Add(1)
+				} else if err != nil || result.Status != StatusExpired {
+					t.Errorf("a payment is %s with %s and the error %v after %d sends, expected final or expired", result.Status, result.Reason, err, result.SendCount)
 				}
 			})
 			time.Sleep(5 * time.Millisecond)
 		}
-		if calls.Wait(); unsentCount.Load() > 0 {
-			return fmt.Errorf("%d of %d signed transfers were never sent", unsentCount.Load(), paymentCount)
+		// Only a transfer that the node has held or refused can end as expired.
+		if calls.Wait(); finalCount.Load() == 0 {
+			t.Error("no payment is final, expected those that had waited in the backlog")
 		}
-		return nil
+		expectPaymentCount(t, ledger, uint64(finalCount.Load()))
 	})
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -69,20 +68,16 @@ func TestExpiredTransfersDelayNoNewPayment(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSlowClockRefusesExpiredTransfers(t *testing.T) {
-	expectFailureInVirtualTime(t, "a client without a block time selects the backlog by its local clock", func(t *testing.T) error {
+func TestSlowClockRefusesNoExpiredTransfer(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
 		ledger := rpctest.NewChain(t, "test")
 		expired := signTransfers(ledger, 0, expiredTransferCount)
 		ledger.AdvanceTime(testWindow)
 		client, _ := startClient(t, ledger, Config{}, &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
 			time.AfterFunc(100*time.Millisecond, func() { claimExpiry(ctx, request, deliver) })
 		}})
-		for index, result := range client.SubmitMany(t.Context(), expired, SubmitOptions{}) {
-			if result.Reason == ReasonOverloaded {
-				return fmt.Errorf("transfer %d is %s with %s, expected expired", index, result.Status, result.Reason)
-			}
+		for _, result := range client.SubmitMany(t.Context(), expired, SubmitOptions{}) {
 			expectResult(t, result, StatusExpired, "")
 		}
-		return nil
 	})
 }

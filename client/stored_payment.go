@@ -46,7 +46,7 @@ type PaymentStore interface {
 // SendStoredPayment makes payment at most once, however many calls and processes repeat it with one store.
 //
 // It resends the stored transfer. If there is none, or that one is proved to have expired, it signs a new one, and sends
-// whichever transfer the store then holds. It does so once per call, so that StatusExpired reports a payment that was not made
+// whichever transfer the store then holds. It sends one new transfer per call, so that StatusExpired reports a payment that was not made
 // within its ExpiresIn. Repeat the call after an error and after every status but StatusFinal.
 func (w *Wallet) SendStoredPayment(ctx context.Context, store PaymentStore, payment Payment, options SubmitOptions) (Result, error) {
 	start := time.Now()
@@ -58,19 +58,25 @@ func (w *Wallet) SendStoredPayment(ctx context.Context, store PaymentStore, paym
 	if err != nil {
 		return Result{}, err
 	}
-	if stored != (PaymentRecord{}) {
-		if result, err := w.submitRecord(ctx, stored, payment, options.subtractTimeSince(start), false); err != nil || result.Status != StatusExpired {
+	for {
+		if stored != (PaymentRecord{}) {
+			if result, err := w.submitRecord(ctx, stored, payment, options.subtractTimeSince(start), false); err != nil || result.Status != StatusExpired {
+				return result, err
+			}
+		}
+		next := PaymentRecord{ChainID: w.client.network.ChainID, Threshold: max(threshold, stored.Threshold)}
+		if next.Transfer, err = w.signPayment(ctx, payment, options.subtractTimeSince(start), start); err != nil {
+			return Result{}, err
+		}
+		if stored, err = store.CompareAndSwap(ctx, stored, next); err != nil {
+			return Result{}, err
+		}
+		// Another process may have sent a transfer that expired here, so its replacement needs the proof of that expiry.
+		result, err := w.submitRecord(ctx, stored, payment, options.subtractTimeSince(start), stored == next)
+		if err != nil || !errors.Is(result.Err, errExpiredUnsent) || !payment.waitsForCapacity(options) {
 			return result, err
 		}
 	}
-	next := PaymentRecord{ChainID: w.client.network.ChainID, Threshold: max(threshold, stored.Threshold)}
-	if next.Transfer, err = w.signPayment(ctx, payment, options.subtractTimeSince(start), true); err != nil {
-		return Result{}, err
-	}
-	if stored, err = store.CompareAndSwap(ctx, stored, next); err != nil {
-		return Result{}, err
-	}
-	return w.submitRecord(ctx, stored, payment, options.subtractTimeSince(start), stored == next)
 }
 
 // submitRecord is SubmitRecord for a record of payment. isOwn tells that this call has signed it, and so that nobody has sent it before.

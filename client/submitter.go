@@ -208,6 +208,9 @@ func (s *submitter) closeAttempt(closed *attempt) {
 // finishSubmission decides the result of a submission that has none yet.
 func (s *submitter) finishSubmission(finished *submission, result Result) {
 	finished.timeoutTimer.Stop()
+	if result.Status == StatusRefused && result.Reason != ReasonCanceled && s.hasExpiredUnsent(finished) {
+		finished.result.Err = errExpiredUnsent
+	}
 	for len(finished.attempts) > 0 {
 		s.closeAttempt(finished.attempts[0])
 	}

@@ -88,20 +88,24 @@ func (w *Wallet) Send(ctx context.Context, recipient Address, amount uint64, opt
 func (w *Wallet) SignPayment(ctx context.Context, payment Payment) (Transfer, error) {
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
-	return w.signPayment(ctx, payment, SubmitOptions{}, false)
+	return w.signPayment(ctx, payment, SubmitOptions{}, time.Time{})
 }
 
 // SendPayment signs a new transfer, and resends it until it is final or expired, within options.Timeout. An error means
 // that nothing was sent. Another call is another payment, so pass the Transfer of a result that is not terminal to Submit.
 // In an overload it first waits unsigned, as in WaitForCapacity, unless ExpiresIn, ScheduledAt or MaxRefusals is set.
+// Such a payment is signed again if its transfer expires before any node has had space for it.
 // A caller that must survive a crash uses SendStoredPayment.
 func (w *Wallet) SendPayment(ctx context.Context, payment Payment, options SubmitOptions) (Result, error) {
-	start := time.Now()
-	signed, err := w.signPayment(ctx, payment, options, true)
-	if err != nil {
-		return Result{}, err
+	for start := time.Now(); ; {
+		signed, err := w.signPayment(ctx, payment, options.subtractTimeSince(start), start)
+		if err != nil {
+			return Result{}, err
+		}
+		if result := w.Submit(ctx, signed, options.subtractTimeSince(start)); !errors.Is(result.Err, errExpiredUnsent) || !payment.waitsForCapacity(options) {
+			return result, nil
+		}
 	}
-	return w.Submit(ctx, signed, options.subtractTimeSince(start)), nil
 }
 
 // Submit is Client.Submit.
@@ -117,8 +121,8 @@ func (o SubmitOptions) subtractTimeSince(start time.Time) SubmitOptions {
 	return o
 }
 
-// signPayment waits for the client's capacity if the caller submits the transfer at once.
-func (w *Wallet) signPayment(ctx context.Context, payment Payment, options SubmitOptions, isSubmitted bool) (Transfer, error) {
+// signPayment waits for the client's capacity unless calledAt, the start of a payment that is submitted at once, is zero.
+func (w *Wallet) signPayment(ctx context.Context, payment Payment, options SubmitOptions, calledAt time.Time) (Transfer, error) {
 	network, start := w.client.network, time.Now()
 	sender, err := w.getAddress()
 	if err := cmp.Or(err, payment.Validate(Parameters(network.Parameters))); err != nil {
@@ -129,8 +133,8 @@ func (w *Wallet) signPayment(ctx context.Context, payment Payment, options Submi
 		err = w.client.checkThreshold(ctx, options.Threshold)
 	}
 	// Grants would expire during those queries, so the wait follows them.
-	if err == nil && isSubmitted {
-		if err = w.waitUntilSignable(ctx, payment, options.subtractTimeSince(start)); err == nil {
+	if err == nil && !calledAt.IsZero() {
+		if err = w.waitUntilSignable(ctx, payment, options.subtractTimeSince(start), calledAt); err == nil {
 			reading, err = w.client.readChainClock(ctx, options.subtractTimeSince(start))
 		}
 	}

@@ -19,5 +19,4 @@ The TypeScript client already excluded such refusals, and has one threshold per 
 
 **Cost.** While such transfers bring no proofs, the client queries the block time twice a second. A node's false reason can make the client sign in a stall, and those transfers may expire.
 
-**What remains.** In five runs of that stall, 0 to 137 payments at threshold 40 expired unsent, and none in three at 33. In the one run that we traced, all were signed 2 s into the stall, before the pause.
-No client can tell a stall from a slow block at once, so those expire either way. Sending them would only replace the refusal with a proof of expiry. See `TestKnownIssuePaymentSignedAtTheStartOfAStallExpiresUnsent`.
+The transfers from the first 2 s of a stall still expired, which is [a bug of its own](payment-expired-at-the-start-of-a-stall.md).
