@@ -17,21 +17,21 @@ var ErrAmbiguousRows = errors.New("the CSV file has ambiguous rows")
 // ambiguityChecker collects the ambiguous rows of one file.
 type ambiguityChecker struct {
 	problems []error
-	// decimalProblems count unless the references are a column of numbers: all are numeric, and one has over two digits or they count the rows.
+	// decimalProblems count unless the cells after the amounts are a column of numbers: all are numeric, and one has over two digits or they count the rows.
 	decimalProblems                             []error
 	hasOtherText, hasLongNumber, hasOtherNumber bool
 	rowCount                                    int
 }
 
 func (c *ambiguityChecker) checkRow(cells *fileio.TableRow) {
-	reference := cells.Text
+	next := cells.NextCell
 	c.rowCount++
-	c.hasOtherText = c.hasOtherText || reference == "" || strings.Trim(reference, "0123456789") != ""
-	c.hasLongNumber = c.hasLongNumber || len(reference) > 2
-	c.hasOtherNumber = c.hasOtherNumber || reference != strconv.Itoa(c.rowCount)
+	c.hasOtherText = c.hasOtherText || next == "" || strings.Trim(next, "0123456789") != ""
+	c.hasLongNumber = c.hasLongNumber || len(next) > 2
+	c.hasOtherNumber = c.hasOtherNumber || next != strconv.Itoa(c.rowCount)
 	if cells.MayHaveDecimals && len(c.decimalProblems) < maxErrorCount {
 		c.decimalProblems = append(c.decimalProblems, fmt.Errorf(
-			"line %d: %d,%s may be one amount with decimals; write amounts in whole units, or quote the reference", cells.Line, cells.Number, reference))
+			"line %d: %d,%s may be one amount with decimals; write amounts in whole units, or quote the cell after the amount", cells.Line, cells.Number, next))
 	}
 	if len(c.problems) < maxErrorCount {
 		if problem := describeAmbiguity(cells); problem != "" {

@@ -114,6 +114,17 @@ func TestAmbiguousRowsAreReported(t *testing.T) {
 	}
 }
 
+func TestDecimalsInAnIgnoredColumnAreReported(t *testing.T) {
+	for rows, isAmbiguous := range map[string]bool{
+		"@,invoice 1,2500,50": true, "@,a,2500,late\n@,b,1200,5": true, "@,1234,2500,50,": true,
+		"@,a,2500,late": false, `@,a,2500,"50"`: false, "@,50,2500": false, "@,a,2500,1\n@,b,2500,2": false, "@,a,2500,50\n@,b,2500,1234": false,
+	} {
+		if _, err := readText("address,reference,amount,note\n" + rows + "\n"); errors.Is(err, ErrAmbiguousRows) != isAmbiguous || (err != nil && !isAmbiguous) {
+			t.Errorf("%q gave the error %v, expected ErrAmbiguousRows: %t", rows, err, isAmbiguous)
+		}
+	}
+}
+
 func TestHeadersWithRowNumbersOrLineBreaksAreRead(t *testing.T) {
 	for text, expectedLine := range map[string]int{
 		"#,address,amount,reference\n1,@,2500,March\n":                              2,

@@ -73,7 +73,9 @@ type TableRow struct {
 	Line          int
 	Address, Text string
 	Number        uint64
-	// MayHaveDecimals is set if Text has one or two digits and at most a currency, and only a comma separates them from Number, as in 2500,50.
+	// NextCell is the cell after that of Number, or empty.
+	NextCell string
+	// MayHaveDecimals is set if NextCell has one or two digits and at most a currency, and only a comma separates them from Number, as in 2500,50.
 	MayHaveDecimals bool
 	header, cells   []string
 }
@@ -162,8 +164,10 @@ func readTableRows(buffered *bufio.Reader, layout tableLayout, yield func(TableR
 		}
 		parsed, err := layout.parseRow(row)
 		parsed.header, parsed.cells = layout.header, row
-		parsed.MayHaveDecimals = err == nil && layout.textIndex == layout.numberIndex+1 && decimalsPattern.MatchString(parsed.Text) &&
-			layout.separator == ',' && bytes.Contains(lines.lastLine, []byte(row[layout.numberIndex]+","+parsed.Text))
+		if next := layout.numberIndex + 1; err == nil && next < len(row) {
+			parsed.NextCell = row[next]
+			parsed.MayHaveDecimals = decimalsPattern.MatchString(row[next]) && layout.separator == ',' && bytes.Contains(lines.lastLine, []byte(row[next-1]+","+row[next]))
+		}
 		if parsed.Line = lineNumber; err != nil {
 			err = fmt.Errorf("line %d: %w", lineNumber, err)
 		}
