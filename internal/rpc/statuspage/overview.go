@@ -41,11 +41,13 @@ type overviewPage struct {
 	SinceLastFinal      time.Duration
 	HasFinalTime        bool
 	MaxThreshold        chain.Percent
-	Picture             picture
-	Blocks              []blockRow
-	Validators          []validatorRow
-	StateCounts         map[validatorState]int
-	Evidence            []evidenceRow
+	// MissingNames is set while the reachable weight is no quorum.
+	MissingNames []string
+	Picture      picture
+	Blocks       []blockRow
+	Validators   []validatorRow
+	StateCounts  map[validatorState]int
+	Evidence     []evidenceRow
 }
 
 type blockRow struct {
@@ -78,6 +80,20 @@ func (h *handler) buildOverview(ctx context.Context, inspection *Inspection) ove
 	}
 	if status.IsValidator {
 		page.NodeName = getName(network, status.ValidatorIndex)
+	}
+	// A node that has restarted in an outage has seen no block become final, and has entered no round of its stored units.
+	for _, block := range page.Blocks {
+		if !page.HasFinalTime && block.Commit.Height == status.FinalizedHeight && block.Commit.Time != 0 {
+			page.SinceLastFinal, page.HasFinalTime = max(time.Since(block.Commit.Time.ToTime()), 0).Round(100*time.Millisecond), true
+		}
+	}
+	for index := range units {
+		page.Status.Round = max(page.Status.Round, units[index].Round)
+	}
+	if status.ReachableWeight < status.QuorumWeight {
+		for _, index := range status.MissingValidators {
+			page.MissingNames = append(page.MissingNames, getName(network, index))
+		}
 	}
 	page.Picture = layOutPicture(page.Validators, units)
 	page.Validators = slices.DeleteFunc(page.Validators, func(row validatorRow) bool { return row.Weight == 0 })
@@ -132,8 +148,10 @@ func (h *handler) listValidators(inspection *Inspection) []validatorRow {
 		}
 	}
 	if status.IsValidator {
-		rows[status.ValidatorIndex].Connection = "this node"
-		rows[status.ValidatorIndex].IsSelf = true
+		own := &rows[status.ValidatorIndex]
+		if own.Connection, own.IsSelf = "this node", true; own.State == stateLive && (status.SigningRole == "requesting" || status.SigningRole == "needs_override") {
+			own.State = stateLate
+		}
 	}
 	for _, peer := range h.Backend.ListPeers() {
 		if !peer.IsValidator || int(peer.ValidatorIndex) >= len(rows) {
