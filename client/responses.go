@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
 
@@ -62,6 +63,9 @@ func (s *submitter) handleRefusal(responded *attempt, failed failure) {
 			}
 			s.finishSubmission(current, buildResult(status, reason, target))
 			return
+		} else if failed.reason == ReasonFeeTooLow && s.mayHaveLoweredFee(current) {
+			failed.reason = ReasonCatchingUp
+			break
 		}
 		fallthrough
 	case ReasonInvalidProof, ReasonCanceled, ReasonUnreachable:
@@ -74,6 +78,14 @@ func (s *submitter) handleRefusal(responded *attempt, failed failure) {
 		s.capacity.setOwnCause(current, causeRefusal)
 	}
 	s.handleFailure(responded, failed)
+}
+
+// mayHaveLoweredFee reports whether a node that is in an earlier epoch can require a higher fee than checked accepts.
+func (s *submitter) mayHaveLoweredFee(checked *submission) bool {
+	entries := s.client.epochs.history.ListEntries()
+	return entries[0].Network.Epoch > 0 || slices.ContainsFunc(entries, func(entry *membership.Entry) bool {
+		return entry.Network.Parameters.TransferFee > checked.transfer.MaxFee
+	})
 }
 
 // findDefect returns the reason for which honest nodes always refuse the transfer, or "".

@@ -33,6 +33,22 @@ func TestRaisedFeeEndsAPendingTransferWithFeeTooLow(t *testing.T) {
 	pendingSufficient.expectResult(api.StatusFinal, "")
 }
 
+func TestLoweredFeeIsAcceptedBeforeTheFirstBlockOfItsEpoch(t *testing.T) {
+	node := newStartedNode(t)
+	next := *node.network
+	next.Epoch, next.FirstHeight, next.Previous = 1, node.store.GetLastCommit().Height+1, node.network
+	next.Parameters.TransferFee--
+	node.network.Latest = new(atomic.Pointer[chain.Network])
+	node.network.Latest.Store(&next)
+	cheap := pooltest.NewTransfer(1, 2, 5, 0)
+	cheap.MaxFee = next.Parameters.TransferFee
+	pending := node.submitTransfers(33, pooltest.SignTransfer(cheap))
+	node.appendTransfers()
+	node.appendOwnBlock()
+	node.reportFinal(33)
+	pending.expectResult(api.StatusFinal, "")
+}
+
 func TestOnlyAClosedOrDamagedLedgerIsCalledHalted(t *testing.T) {
 	node := newStartedNode(t)
 	for _, err := range []error{ledger.ErrClosed, fmt.Errorf("read: %w", ledger.ErrCorrupt)} {

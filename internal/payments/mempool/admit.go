@@ -256,7 +256,8 @@ func (a *admission) decideExpired(index int) Verdict {
 // checkFields returns the reason why no block could order the transfer with any accounts, or "".
 func (a *admission) checkFields(offered *transfer.Transfer) api.Reason {
 	switch {
-	case offered.MaxFee < a.pool.fee.Load():
+	// The pool follows an epoch only at its first block, but clients sign with a lowered fee from the transition on.
+	case offered.MaxFee < min(a.pool.fee.Load(), a.pool.config.Network.GetLatest().Parameters.TransferFee):
 		return api.ReasonFeeTooLow
 	case offered.IsEarly(a.state.Time, a.pool.clock.windowSeconds):
 		return api.ReasonNotYetValid
