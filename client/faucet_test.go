@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,5 +99,23 @@ func TestRequestFundsFindsTheFaucet(t *testing.T) {
 	amount, result, err := client.RequestFunds(t.Context(), recipient)
 	if err != nil || amount != 5000 || result.Outcome != Applied {
 		t.Fatalf("amount is %d, result is %+v, error is %v", amount, result, err)
+	}
+}
+
+func TestFaucetResendsATransferThatItsNodeRedirects(t *testing.T) {
+	t.Parallel()
+	ledger := buildChain(t, 1)
+	var seenSignatures sync.Map
+	lagging := &faultyBackend{Chain: ledger, submit: func(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+		if _, isResent := seenSignatures.LoadOrStore(request.Transfers[0].Signature, true); isResent {
+			ledger.Submit(ctx, request, deliver)
+		} else {
+			refuseAll(ReasonOverloaded)(ctx, request, deliver)
+		}
+	}}
+	faucet := startServer(t, ledger, rpc.Config{Backend: lagging, Faucet: &rpc.FaucetConfig{Key: rpctest.DeriveKey("faucet", 0), Amount: 5000, GrantsPerHour: 1}})
+	client, _ := startClient(t, ledger, Config{Nodes: []string{faucet.URL}})
+	if _, result, err := client.RequestFunds(t.Context(), GenerateKey().GetPublicKey()); err != nil || result.Outcome != Applied {
+		t.Errorf("the result is %+v with error %v, expected applied", result, err)
 	}
 }

@@ -180,9 +180,12 @@ func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*b
 		return nil, err
 	}
 	signed.Sign(s.network.ChainID, f.config.Key)
-	results, err := s.submitAndWait(ctx, &api.SubmitRequest{
-		Transfers: []transfer.Transfer{signed}, Threshold: chain.NetworkThreshold, Timeout: api.DefaultTimeout, WithInclusion: true,
-	})
+	request := api.SubmitRequest{Transfers: []transfer.Transfer{signed}, Threshold: chain.NetworkThreshold, Timeout: api.DefaultTimeout, WithInclusion: true}
+	results, err := s.submitAndWait(ctx, new(request))
+	// A lagging validator refuses each new transfer once, and the faucet has no other node.
+	if err == nil && results[0].Status == api.StatusRefused && results[0].Reason == api.ReasonOverloaded {
+		results, err = s.submitAndWait(ctx, &request)
+	}
 	mayBeApplied := err != nil || results[0].Status == api.StatusUnknown || results[0].Outcome == transfer.Applied
 	f.endGrant(recipient, mayBeApplied)
 	if mayBeApplied {
