@@ -188,11 +188,21 @@ func (c *Client) readPage(ctx context.Context, target *node, query blockQuery) (
 	} else if c.skipProofs {
 		return page, c.fetchEarlierEpochs(ctx, target, query.From)
 	}
-	// The last blocks before a gap may have no proof, which must not hide the earlier ones.
-	for ; ; page = page[:len(page)/2] {
+	// The last blocks before a gap or a limiting change may have no proof, which must not hide the earlier ones.
+	for {
 		err := c.verifyPage(ctx, target, query, page)
-		if !errors.As(err, new(*PrunedError)) || len(page) == 1 {
+		if (!errors.As(err, new(*PrunedError)) && !errors.Is(err, ErrThresholdUnreachable)) || len(page) == 1 {
 			return page, err
+		}
+		switch limitedIndex := slices.IndexFunc(page, func(block *api.Block) bool {
+			return c.epochs.history.CheckThreshold(block.Commit.Epoch, query.Threshold) != nil
+		}); limitedIndex {
+		case 0:
+			return page, err
+		case -1:
+			page = page[:len(page)/2]
+		default:
+			page = page[:limitedIndex]
 		}
 	}
 }

@@ -74,6 +74,19 @@ func TestStreamEndsOnceAChangeLimitsItsThresholdForGood(t *testing.T) {
 	})
 }
 
+func TestStreamYieldsTheBlocksBeforeALimitingChange(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChain(t, 3)
+		replaceAllKeys(t, ledger, "second")
+		client, _ := startClient(t, ledger, Config{}, highThresholdBackend{Chain: ledger})
+		ctx, cancel := context.WithTimeout(t.Context(), DefaultTimeout)
+		defer cancel()
+		if blocks, err := collectBlocks(ctx, client, BlockRange{Threshold: rpctest.Threshold + 1}); len(blocks) != 4 || !errors.Is(err, ErrThresholdUnreachable) || ctx.Err() != nil {
+			t.Errorf("the stream has %d blocks and the error %v, expected the 4 of epoch 0 and ErrThresholdUnreachable", len(blocks), err)
+		}
+	})
+}
+
 func TestSlowStreamBeforeALimitingChangeContinues(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		ledger := buildChain(t, 3)

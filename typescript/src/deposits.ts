@@ -9,6 +9,7 @@ import { LatestStateReader } from "./latest.js";
 import { type ApiNode, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
 import { selectTransfers } from "./proof/block.js";
 import { readCommit } from "./proof/certificate.js";
+import type { ProvedCommit } from "./proof/epochs.js";
 import { type FinalResult, verifyInclusion } from "./proof/outcome.js";
 
 const MAX_ADDRESS_COUNT = 10_000;
@@ -143,14 +144,14 @@ export class DepositReader {
   async #readPage(from: Position): Promise<DepositPage> {
     const { skipCompleteness, signal } = this.options;
     if (skipCompleteness) return this.#queryNodes("pages", (node, signal) => this.#readSelection(node, from, signal), signal);
-    if (this.#attempt && from.height >= this.#attempt.firstHeight + this.#attempt.length + FALLBACK_BLOCK_COUNT) this.#endAttempt(this.#attempt);
+    if (this.#attempt && from.height >= this.#attempt.firstHeight + Math.max(this.#attempt.length, MIN_CATCH_UP_LENGTH)) this.#endAttempt(this.#attempt, from);
     let hedgeDelayMs = 0;
     if (!this.#attempt && this.#publicKeys.length <= MAX_COUNTED_ADDRESS_COUNT && from.height >= this.#fallbackEndHeight) {
       const isLagging = Date.now() - this.#pageTimeMs > MAX_LAG_MS;
       if (!isLagging) await this.#waitForDeposit(from);
       if (!isLagging || this.#histories.length > 0) hedgeDelayMs = WAIT_MS + 3 * this.#publicKeys.length * PAGE_DELAY_PER_ADDRESS_MS;
       const [length, controller] = [isLagging ? this.#catchUpLength : 1, new AbortController()];
-      const histories = this.#readHistories(from.height, length, linkSignal(controller, signal)).catch(() => {
+      const histories = this.#readHistories(from.height, length, performance.now() + hedgeDelayMs, linkSignal(controller, signal)).catch(() => {
         if (!controller.signal.aborted) this.#catchUpLength = MIN_CATCH_UP_LENGTH;
         return undefined;
       });
@@ -170,7 +171,7 @@ export class DepositReader {
       if (attempt && result) {
         const { histories = [] } = result;
         const endHeight = Math.min(...histories.map(({ state }) => state.height));
-        this.#endAttempt(attempt);
+        this.#endAttempt(attempt, from);
         if (histories.length > 0 && endHeight >= from.height) {
           [this.#histories, this.#pageTimeMs, this.#fallbackEndHeight] = [histories, Math.min(...histories.map(({ state }) => state.timeMs)), 0];
           return { deposits: histories.flatMap(({ entries }) => entries), next: { height: endHeight + 1, index: 0 } };
@@ -184,9 +185,9 @@ export class DepositReader {
     }
   }
 
-  #endAttempt({ controller, firstHeight }: HistoryAttempt): void {
+  #endAttempt({ controller }: HistoryAttempt, { height }: Position): void {
     controller.abort();
-    [this.#attempt, this.#fallbackEndHeight] = [undefined, firstHeight + FALLBACK_BLOCK_COUNT];
+    [this.#attempt, this.#fallbackEndHeight] = [undefined, height + FALLBACK_BLOCK_COUNT];
   }
 
   async #queryNodes<Value>(
@@ -211,7 +212,7 @@ export class DepositReader {
    * Returns the entries of all addresses from firstHeight up to a state that an archive can prove. That is at least length
    * blocks later, or at the final height, so that an archive cannot hold back the stream with short pages.
    */
-  async #readHistories(firstHeight: number, length: number, signal: AbortSignal): Promise<History[]> {
+  async #readHistories(firstHeight: number, length: number, hedgeAtMs: number, signal: AbortSignal): Promise<History[]> {
     const [known, histories] = [this.#histories, [] as History[]];
     if (length > 1 && this.#finalHeight < firstHeight) {
       const reader = new LatestStateReader(this.chain, this.#publicKeys[0]!, AbortSignal.any([signal, AbortSignal.timeout(FINAL_HEIGHT_TIMEOUT_MS)]));
@@ -220,9 +221,9 @@ export class DepositReader {
     if (length > 1 && firstHeight + length <= this.#finalHeight) this.#catchUpLength = 2 * length;
     const minEndHeight = Math.max(firstHeight, Math.min(firstHeight + length - 1, this.#finalHeight));
     for (let entryCount = 0; histories.length < this.#publicKeys.length;) {
-      // The first query alone finds the archive.
+      // The first query alone finds the archive. That divides its budget among the open calls, so the histories get only one beside that of the blocks.
       const offset = histories.length;
-      const publicKeys = this.#publicKeys.slice(offset, offset === 0 ? 1 : offset + CONCURRENT_HISTORY_COUNT);
+      const publicKeys = this.#publicKeys.slice(offset, offset + (offset === 0 || performance.now() >= hedgeAtMs ? 1 : CONCURRENT_HISTORY_COUNT));
       histories.push(...await Promise.all(publicKeys.map((publicKey, index) => this.#queryNodes("histories", (node, signal) => (
         new HistoryReader(this.chain, this.thresholdPercent, node, signal)
           .extendHistory(publicKey, firstHeight, known[offset + index], minEndHeight, MAX_PAGE_ENTRY_COUNT - entryCount)), signal))));
@@ -244,12 +245,22 @@ export class DepositReader {
 
   async #readBlocks(node: ApiNode, { height }: Position, signal: AbortSignal): Promise<BlockPage> {
     const range = { fromHeight: BigInt(height), thresholdPercent: this.thresholdPercent, withTransfers: true, packed: true };
-    const { blocks } = await node.service.readBlocks({ range, waitMs: WAIT_MS, omitFinalHeight: true }, { signal });
+    let { blocks } = await node.service.readBlocks({ range, waitMs: WAIT_MS, omitFinalHeight: true }, { signal });
     if (blocks.length === 0) throw new Error(`the node has no final block at height ${height}`);
-    const last = await this.chain.proveCommit(height + blocks.length - 1, this.thresholdPercent, node);
+    const last = await this.#proveLastBlock(node, height, height + blocks.length - 1);
+    blocks = blocks.slice(0, last.height - height + 1);
     const deposits = selectTransfers(this.chain.network, blocks, last, this.#hexAddresses);
     if (blocks.length > 1) await this.chain.ancestry.confirmCommits(node, blocks.map(({ commit }) => decodeBytes("commit", commit, readCommit)), signal);
     return { deposits, next: { height: last.height + 1, index: 0 }, timeMs: last.timeMs };
+  }
+
+  /** Returns the commit at lastHeight, or a lower one of the page if a change is certified below the threshold, which must not hide the earlier blocks. */
+  async #proveLastBlock(node: ApiNode, firstHeight: number, lastHeight: number): Promise<ProvedCommit> {
+    return this.chain.proveCommit(lastHeight, this.thresholdPercent, node).catch((error: unknown) => {
+      const limitedHeight = this.chain.network.epochs.find(({ thresholdLimit }) => thresholdLimit < this.thresholdPercent)?.firstHeight ?? 0;
+      if (limitedHeight <= firstHeight || lastHeight === firstHeight) throw error;
+      return this.#proveLastBlock(node, firstHeight, limitedHeight <= lastHeight ? limitedHeight - 1 : Math.floor((firstHeight + lastHeight) / 2));
+    });
   }
 
   #requestSelection(node: ApiNode, { height, index }: Position, withPath: boolean, options: CallOptions) {

@@ -8,7 +8,7 @@ import { formatAddress } from "../src/address.js";
 import { DepositReader } from "../src/deposits.js";
 import { computeHash, Domain } from "../src/encoding.js";
 import { waitForDuration } from "../src/nodes.js";
-import { ACCOUNT_KEY, buildSnapshot, createReader, current, serveTransitions, type Service, ZERO_HASH } from "./services.js";
+import { ACCOUNT_KEY, buildSnapshot, createNetwork, createReader, current, serveTransitions, type Service, ZERO_HASH } from "./services.js";
 
 const [FIRST_HEIGHT, FINAL_HEIGHT] = [100, 180];
 
@@ -69,4 +69,21 @@ test("the blocks replace the histories of a slow archive", async () => {
 test("a lagging stream leaves a node that gives one block at a time", async () => {
   const heights = await listPageEnds(101, 10, serveBlocks(1, 500), serveBlocks(Infinity, 0));
   assert.deepEqual([heights[0], heights.at(-1)], [FIRST_HEIGHT + 1, FINAL_HEIGHT + 1]);
+});
+
+test("a change below the threshold hides no earlier block of a page", async () => {
+  const [limitedHeight, limitedEpoch] = [FIRST_HEIGHT + 10, { ...createNetwork().epochs[0], thresholdLimit: 20 }];
+  const chain = createReader(serveBlocks(Infinity, 0));
+  const proveCommit = chain.proveCommit.bind(chain);
+  // The last block of the epoch has no sufficient certificate either. The first failure has fetched the transition.
+  chain.proveCommit = async (height, ...others) => {
+    const commit = await proveCommit(height, ...others);
+    if (height < limitedHeight - 1) return commit;
+    chain.network.epochs[2] = { ...limitedEpoch, firstHeight: limitedHeight, firstEra: 2, startTimeMs: Date.now() };
+    throw new Error("the proof reaches 20%");
+  };
+  await Promise.all([...blocks.keys()].map((height) => proveCommit(height, 33)));
+  const addresses = Array.from({ length: 101 }, () => formatAddress(chain.network, ACCOUNT_KEY));
+  const options = { addresses, from: { height: FIRST_HEIGHT, index: 0 }, onRetry: (error: unknown) => assert.ifError(error) };
+  assert.equal((await new DepositReader(chain, 33, options).streamPages().next()).value.next.height, FIRST_HEIGHT + 5);
 });
