@@ -311,6 +311,31 @@ func TestKnownIssueDistantCommitOfRetiredKeysNeedsAnHonestArchive(t *testing.T) 
 	})
 }
 
+func TestKnownIssueOldExpiryNeedsEveryLaterHeader(t *testing.T) {
+	expectFailureInVirtualTime(t, "no commit covers its distant ancestors except through all commits between them", func(t *testing.T) error {
+		const blockCount = 20
+		ledger := rpctest.NewChain(t, "test")
+		expired := signTransfer(ledger, 0, 0, 1)
+		time.Sleep(2 * testWindow)
+		for range blockCount {
+			ledger.AdvanceTime(0)
+		}
+		replaceAllKeys(t, ledger, "second")
+		time.Sleep(afterTrustPeriod)
+		ledger.AdvanceTime(0)
+		submitExpired := func(backend *heightRangeBackend) Result {
+			client, _ := startClient(t, ledger, Config{}, backend)
+			client.ancestry.linkDistance = 0
+			return client.Submit(t.Context(), expired, SubmitOptions{Timeout: time.Second})
+		}
+		expectResult(t, submitExpired(&heightRangeBackend{Chain: ledger}), StatusExpired, "")
+		if result := submitExpired(&heightRangeBackend{Chain: ledger, lastHeight: blockCount / 2, nextHeight: blockCount/2 + 2}); result.Status != StatusExpired {
+			return fmt.Errorf("without the header at height %d, the transfer is %s, expected expired", blockCount/2+1, result.Status)
+		}
+		return nil
+	})
+}
+
 // lateTransitionsBackend gives its transitions only after the straggler timeout.
 type lateTransitionsBackend struct{ *rpctest.Chain }
 

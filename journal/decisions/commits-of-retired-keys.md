@@ -34,7 +34,7 @@ These are counts, not measurements. No read changes before a third of the weight
 
 - A read near the trusted height downloads up to 8,192 headers once per client, and fails if no listed node has them.
 - A range that starts up to a day after it downloads up to a day of headers. An archive without a state of that day costs more.
-- The expiry or rejection of an old transfer takes every header up to the trusted height. For a very old one, that exceeds the timeout, and the result is `unknown`.
+- The expiry or rejection of an old transfer takes every header up to the trusted height. For a very old one, that exceeds the timeout, and the result is `unknown` (`TestKnownIssueOldExpiryNeedsEveryLaterHeader`).
 - An old `applied` transfer or time needs the 8,192 headers too.
 - An older chain or page takes two further calls per listed archive, up to 15 at the end of its range, and a silent node costs 4 s in every 34.
 - After a proved leak, a read of a distant commit can exceed its timeout. The client keeps the descent, so a repeated call continues it.
