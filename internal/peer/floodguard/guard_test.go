@@ -46,6 +46,33 @@ func TestOnlyManyUnsolicitedPeersAboveTheirSharesAreFlooders(t *testing.T) {
 	}
 }
 
+// The flooders use up their bursts, and then send at their share or take nearly all of the reserve's rate.
+func TestPacedFloodersDoNotGetABusyPeerDisconnected(t *testing.T) {
+	const validatorCount, flooderCount, busyRate, busyStart, busyEnd = 300, 99, 50, 5 * time.Minute, 5*time.Minute + 10*time.Second
+	const busyPeer = transport.PeerID(flooderCount)
+	shareRate := float64(GetShareRate(validatorCount))
+	for _, flooderRate := range []float64{shareRate, shareRate + 0.98*ReserveRate/flooderCount} {
+		var guard Guard
+		guard.SetValidatorCount(validatorCount)
+		sentCounts := make([]float64, flooderCount)
+		for now := packetInterval; now < busyEnd; now += packetInterval {
+			for peer := range busyPeer {
+				offset := float64(peer) / flooderCount
+				if sentCounts[peer] >= shareBurst+maxDebt/2+offset+flooderRate*now.Seconds() {
+					continue
+				}
+				sentCounts[peer]++
+				if err := guard.RecordMessage(now, peer); err != nil && now < busyStart {
+					t.Fatalf("rate %.2f: flooder %d is disconnected at %s, expected it to stay below the limit", flooderRate, peer, now)
+				}
+			}
+			if now >= busyStart && now%(time.Second/busyRate) == 0 && guard.RecordMessage(now, busyPeer) != nil {
+				t.Fatalf("rate %.2f: the busy peer is disconnected after %s", flooderRate, now-busyStart)
+			}
+		}
+	}
+}
+
 func TestBacklogCountsAsOnePacket(t *testing.T) {
 	var guard Guard
 	guard.SetValidatorCount(300)
