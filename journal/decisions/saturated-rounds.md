@@ -56,3 +56,9 @@ That split the confirmations and made the next round late too, for up to five ro
 - **The machines that set the pace are busy.** The slowest fifth has under 7% of idle time, and two to four machines fall behind by seconds.
 - **A failed turn** adds about 80 ms in `fork-bomb`, and hostile leaders fail again when their suspensions end, after about 100 s.
 - **`fork-bomb` is no faster.** One valid pair on the same machines had a p99 of 450 ms, against 430 for ec101492.
+
+## Slow periods in a backlog
+
+`burst-wide` at twice its rate drained at 14,259/s, with two periods of 10 s at 70 and 78% of that. Each held an era change, which restarts caused every 11 to 20 s.
+Of ten gaps of a second or more without a final transfer, six began within 1.5 s of the start of an era, and the longest took over 3 s. One block is a thirteenth of a period, which adds its own spread.
+Rarer era changes would leave each such period as slow, so only [overlapping eras](era-handover.md#not-built) would help. `TestKnownIssueEraChangeHasRoundsWithoutABlock` counts the rounds.
