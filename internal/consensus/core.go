@@ -72,6 +72,8 @@ type Config struct {
 type Send struct {
 	Peer    chain.ValidatorIndex
 	Message []byte
+	// IsRepeat is set if Peer was sent the same content before. The caller omits it while that may still be queued.
+	IsRepeat bool
 }
 
 // Request is a peer's request, for which the caller calls BuildResponse once it can send the response.
@@ -250,6 +252,13 @@ func (c *Core) canSign() bool {
 
 func (c *Core) encodeMessage(message wire.Message) []byte {
 	return wire.Encode(c.config.Start.Era, message)
+}
+
+// repeatMessage is sendMessage for a retransmission.
+func (c *Core) repeatMessage(peer chain.ValidatorIndex, message []byte) {
+	if peer != c.config.Self {
+		c.output.Sends = append(c.output.Sends, Send{Peer: peer, Message: message, IsRepeat: true})
+	}
 }
 
 func (c *Core) sendMessage(peer chain.ValidatorIndex, message []byte) {

@@ -135,7 +135,11 @@ func (c *Core) advanceCollections() {
 	due, deadline := c.config.Peers.endorsements.TakeDueRequests(c.now, nil)
 	c.output.Deadline = min(c.output.Deadline, deadline)
 	for _, request := range due {
-		c.sendMessage(request.Key.peer, request.Key.collection.request)
+		if request.TotalAttemptCount == 0 {
+			c.sendMessage(request.Key.peer, request.Key.collection.request)
+		} else {
+			c.repeatMessage(request.Key.peer, request.Key.collection.request)
+		}
 	}
 }
 

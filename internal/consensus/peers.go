@@ -8,6 +8,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/consensus/admission"
 	"github.com/bulrush-network/bulrush/internal/consensus/wire"
 	"github.com/bulrush-network/bulrush/internal/peer/requester"
+	"github.com/bulrush-network/bulrush/internal/peer/tokenbucket"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 )
 
@@ -25,6 +26,8 @@ const (
 	maxPayloadRequestsPerPeer = 16
 	// maxEndorsementRequestsPerPeer allows for a window and several pages of tips.
 	maxEndorsementRequestsPerPeer = 4
+	// These limit Peers.NegativeResponses, in messages and messages per second.
+	negativeResponseBurst, negativeResponseRate = 64, 32
 )
 
 // singleKey is the key of a requester that has one request at a time.
@@ -38,6 +41,9 @@ type endorsementKey struct {
 // Peers holds the work budgets and the requesters of a validator. Their records of the peers outlive the era.
 type Peers struct {
 	Work *admission.WorkBudget
+	// NegativeResponses limits the empty responses and refusals to the payload requests of all peers. Sending one
+	// costs twice as much as receiving the request, and only spares an honest peer a timeout.
+	NegativeResponses tokenbucket.Bucket
 	// Payloads is keyed by block id. The caller of the core uses it.
 	Payloads *requester.Requester[chain.Hash]
 
@@ -61,7 +67,8 @@ func NewPeers(validators *chain.ValidatorSet, isConnected func(chain.ValidatorIn
 		}
 	}
 	return &Peers{
-		Work: admission.NewWorkBudget(validators),
+		Work:              admission.NewWorkBudget(validators),
+		NegativeResponses: tokenbucket.New(negativeResponseRate, negativeResponseBurst),
 		Payloads: requester.New[chain.Hash](buildConfig(
 			maxPayloadRequests, maxPayloadRequestsPerPeer, minRequestTimeout)),
 		units:    requester.New[singleKey](buildConfig(1, 1, minRequestTimeout)),

@@ -93,10 +93,16 @@ func (c *Core) sendToFirstLeader() {
 // sendToCollectors serves the collectors of a new attempt. From the second timeout on, it assumes lost messages too.
 func (c *Core) sendToCollectors() {
 	c.forwardToCollectors()
-	if c.pacemaker.GetAttempt() == 1 {
-		c.sendOwnUnits(c.listNewCollectors()...)
-	} else {
-		c.sendOwnUnits(c.listCollectors()...)
+	collectors, newCollectors := c.listCollectors(), c.listNewCollectors()
+	if units := c.listUnsharedUnits(); len(units) != 0 {
+		message := c.encodeUnits(units)
+		for rank, collector := range collectors {
+			if rank >= len(collectors)-len(newCollectors) {
+				c.sendMessage(collector, message)
+			} else if c.pacemaker.GetAttempt() > 1 {
+				c.repeatMessage(collector, message)
+			}
+		}
 	}
 }
 

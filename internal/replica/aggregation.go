@@ -55,6 +55,10 @@ func (r *Replica) sendCoreMessages(output *consensus.Output, hasForwarded bool) 
 		r.aggregation.lastAggregated.Message = nil
 	}
 	for _, send := range output.Sends {
+		// On a narrow uplink, each copy would delay all later messages, and so cause further timeouts.
+		if send.IsRepeat && r.config.Transport.GetUnsentBytes(transport.PeerID(send.Peer)) >= len(send.Message) {
+			continue
+		}
 		r.announceDistances(send.Peer)
 		if isNewUnit := output.MustSync && send.Message[0] == wire.KindUnits; !isNewUnit {
 			r.sendEncoded(send.Peer, send.Message)

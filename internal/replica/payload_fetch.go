@@ -78,10 +78,13 @@ func (r *Replica) servePayload(peer chain.ValidatorIndex, request *wire.PayloadR
 				r.scheduler.EnqueueResponse(r.now, transport.PeerID(peer), scheduler.ClassStoredPayload, buildStored)
 				return nil, 0
 			}
+			if payload == nil && !r.peers.NegativeResponses.TryTakeTokens(r.now, 1) {
+				return nil, 0
+			}
 			return wire.Encode(r.era, &wire.PayloadResponse{BlockID: request.BlockID, Payload: payload}), 0
 		}
 	}
-	if retryAfter := r.enqueueResponse(peer, class, build); retryAfter != 0 && r.chargeWork(peer, 1) {
+	if retryAfter := r.enqueueResponse(peer, class, build); retryAfter != 0 && r.chargeWork(peer, 1) && r.peers.NegativeResponses.TryTakeTokens(r.now, 1) {
 		r.sendRefusal(peer, class, &wire.Refusal{RequestKind: wire.KindPayloadRequest, RetryAfter: retryAfter})
 	}
 }

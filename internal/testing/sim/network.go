@@ -18,6 +18,8 @@ const (
 	maxRedialDelay = 500 * time.Millisecond
 	// penaltyDuration is the time for which a penalized peer is refused.
 	penaltyDuration = 2 * time.Second
+	// minCountedQueueTime is the wait for the uplink from which GetUnsentBytes counts a live message.
+	minCountedQueueTime = 100 * time.Millisecond
 	// framingBytes is added to each message for the transmission time.
 	framingBytes = 80
 )
@@ -100,7 +102,7 @@ func (e endpoint) Send(peer transport.PeerID, lane transport.Lane, message []byt
 	delay += receiver.spec.SlowLink.scheduleMessage(run, &receiver.slowDownlinkFreeAt, len(message)+framingBytes)
 	outgoing.lastArrivals[lane] = max(outgoing.lastArrivals[lane], e.uplinkFreeAt[lane]+delay)
 	run.scheduleEvent(outgoing.lastArrivals[lane], event{node: receiver, message: message, sentAt: run.now, sender: e.id, id: outgoing.connectionID})
-	if lane == transport.LaneBulk || e.isQuorumAlone() {
+	if lane == transport.LaneBulk || e.isQuorumAlone() || e.uplinkFreeAt[lane] > e.getCompletionTime()+minCountedQueueTime {
 		isAcknowledged := func(sent sentMessage) bool { return sent.acknowledgedAt <= run.now }
 		sent := sentMessage{len(message), outgoing.lastArrivals[lane] + delay}
 		outgoing.bulkMessages = append(slices.DeleteFunc(outgoing.bulkMessages, isAcknowledged), sent)
@@ -112,7 +114,7 @@ func (e endpoint) GetDatagramLossRate() float64 { return e.lossMeter.GetRate(e.r
 
 func (e endpoint) isQuorumAlone() bool { return e.view.Validators.IsQuorum(e.getWeight()) }
 
-// GetUnsentBytes implements transport.Transport. It counts the live lane only for a validator that is a quorum alone.
+// GetUnsentBytes implements transport.Transport. It counts the live lane only for a validator that is a quorum alone, or behind a backlog.
 func (e endpoint) GetUnsentBytes(peer transport.PeerID) (byteCount int) {
 	for _, sent := range e.findLink(peer).bulkMessages {
 		if sent.acknowledgedAt > e.run.now {
