@@ -266,6 +266,7 @@ func (c *Client) HandleMessage(now time.Duration, peer transport.PeerID, encoded
 		return nil
 	}
 	c.peers[peer].silentFrom = 0
+	c.recordAcknowledgments(peer)
 	if !c.tryTakeRepeat(peer, readResponseKey(encoded)) && !c.isExpected(peer, encoded) {
 		return nil
 	}
@@ -431,6 +432,7 @@ func (c *Client) Advance(now time.Duration) (time.Duration, error) {
 		c.measureLag()
 		if c.mode != modeMonitoring {
 			c.requestBlocks()
+			c.failUnacknowledgedRanges()
 			c.repeatStalledRange()
 		}
 		c.advanceSubscription()

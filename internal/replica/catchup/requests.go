@@ -40,6 +40,8 @@ type openRequest struct {
 	// repeatPeer is awaited for the one request of repeatStalledRange, or is noPeer. isRepeated stays set.
 	repeatPeer transport.PeerID
 	isRepeated bool
+	// awaitsAcknowledgment is set from an attempt of a range on a narrow link until any message of peer.
+	awaitsAcknowledgment bool
 }
 
 type requestState struct {
@@ -211,6 +213,7 @@ func (c *Client) sendDueRequests() {
 			// While other responses arrive, a timeout shows a full link and not missing data.
 			hasTimedOut := open.peer != noPeer && c.progressAt <= open.sentAt
 			open.peer, open.sentAt = due.Peer, c.now
+			c.requestAcknowledgment(due.Key, open)
 			c.sendRequest(due.Peer, due.Key)
 			c.awaitResponse(due.Peer)
 			if due.Key.query == queryCommits {

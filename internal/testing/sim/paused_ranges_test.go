@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -9,14 +10,23 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// The peer of a range is paused as the request leaves, and so are those of the next two attempts. After a probe, fewer suffice.
-func TestKnownIssuePausedPeersInterruptAFollowerOnANarrowLink(t *testing.T) {
+// The peer of a range is paused as the request leaves, and so are those of the next two attempts.
+func TestPausedPeersDoNotInterruptAFollowerOnANarrowLink(t *testing.T) {
 	t.Parallel()
+	for seed := range cmp.Or(*narrowLinkSeedCount, 1) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			t.Parallel()
+			checkServiceBesidePausedPeers(t, seed+1)
+		})
+	}
+}
+
+func checkServiceBesidePausedPeers(t *testing.T, seed uint64) {
 	const faultTime, end, rangeRequestKind = 65 * time.Second, 75 * time.Second, transport.FirstCatchUpRequestKind + 2
 	scenario := newSlowLinkScenario(11, end)
+	scenario.Seed = seed
 	scenario.Nodes[0].SlowLink = &SlowLink{Delay: 10 * time.Millisecond, MbitPerSecond: 1.5}
 	scenario.SubmitInterval, scenario.Parameters.EraRounds = 0, 128
 	scenario.Faults = []Fault{{Kind: FaultWipeDisk, Nodes: []int{0}, Start: time.Second, Duration: 11 * time.Second}}
@@ -45,10 +55,7 @@ func TestKnownIssuePausedPeersInterruptAFollowerOnANarrowLink(t *testing.T) {
 		}
 	}
 	requireFault(t, runChecked(t, scenario), FaultPause)
-	testutil.ExpectFailure(t, "a range is repeated only once before its timeout of 3 s", func() error {
-		if unreadyDuration != 0 {
-			return fmt.Errorf("validator 0 was catching up for %s after %d pauses", unreadyDuration, pausedCount)
-		}
-		return nil
-	})
+	if unreadyDuration != 0 {
+		t.Errorf("validator 0 was catching up for %s after %d pauses, expected 0", unreadyDuration, pausedCount)
+	}
 }
