@@ -70,7 +70,7 @@ var classLimits = [ClassCount]limits{
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,
 	},
 	ClassBacklog: {
-		name: "backlog", bytesPerSecond: 64 << 20, networkBytesPerSecond: 240 << 20, chainRateFactor: 2, allowsSolePeer: true,
+		name: "backlog", bytesPerSecond: 64 << 20, networkBytesPerSecond: 384 << 20, chainRateFactor: 2, allowsSolePeer: true,
 		minPeerBytesPerSecond: 2 << 20, minPeerBurstBytes: 2 << 20,
 		requestCost: 8 << 10, minResponseBytes: 64 << 10, maxResponseBytes: 256 << 10,
 		maxUnsentBytes: 512 << 10, maxPeerUnsentBytes: 512 << 10,

@@ -65,8 +65,8 @@ func TestFloodingPeersAreLimitedAndDoNotStarveAnother(t *testing.T) {
 }
 
 func TestOldBlocksHaveALowerRateAndDelayNoRecentOnes(t *testing.T) {
-	const blockCount, duration, expectedRate = recentBlockCount + 32, 10 * time.Second, 240 << 20 / 128
-	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 128, blockCount, 10_000)}, blockCount)
+	const blockCount, duration, expectedRate = recentBlockCount + 32, 10 * time.Second, 384 << 20 / 256
+	source := openNode(t, blockstoretest.Node{Chain: blockstoretest.NewChain(t, 256, blockCount, 10_000)}, blockCount)
 	server, recorder := newRecordedServer(source)
 	for now := time.Duration(0); now <= duration; now += 10 * time.Millisecond {
 		server.HandleMessage(now, 1, request{query: queryBlocks, height: 1, argument: 12}.encodeMessage())
