@@ -209,7 +209,7 @@ func (c *Client) readPage(ctx context.Context, target *node, query blockQuery) (
 
 // verifyPage proves the last block with a certificate and each other block with its successor's commit.
 func (c *Client) verifyPage(ctx context.Context, source *node, query blockQuery, page []*api.Block) error {
-	proved, err := c.proveCommit(ctx, page[len(page)-1].Commit.Height, query.Threshold, source)
+	proved, err := c.queryCommit(ctx, page[len(page)-1].Commit.Height, query.Threshold, source, false)
 	if err == nil {
 		err = c.fetchEarlierEpochs(ctx, source, page[0].Commit.Height)
 	}

@@ -79,6 +79,11 @@ func (c *commitCache) addCommits(commits []chain.Commit, threshold Percent) (fir
 // proveCommit returns the commit at height, waiting for its proof if needed. It calls two nodes at once. One is
 // claimant, which has reported that height, or else the last archive that has responded.
 func (c *Client) proveCommit(ctx context.Context, height Height, threshold Percent, claimant *node) (*provedCommit, error) {
+	return c.queryCommit(ctx, height, threshold, claimant, true)
+}
+
+// queryCommit is proveCommit. With waitsForTransition, it also calls claimant again after ErrThresholdUnreachable, since nodes raise a transition at first.
+func (c *Client) queryCommit(ctx context.Context, height Height, threshold Percent, claimant *node, waitsForTransition bool) (*provedCommit, error) {
 	if proved := c.commits.findCommit(height, threshold); proved != nil {
 		return proved, nil
 	}
@@ -92,6 +97,7 @@ func (c *Client) proveCommit(ctx context.Context, height Height, threshold Perce
 		for retryCount := 0; ; retryCount++ {
 			proved, err := c.fetchJoinedCommit(ctx, target, height, threshold)
 			isTransient := err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrAnchorExpired) && !errors.As(convert.DecodeError(err), new(*PrunedError))
+			isTransient = isTransient && (waitsForTransition || !errors.Is(err, ErrThresholdUnreachable))
 			if !isTransient || target != claimant || retryCount == certificateRetryCount || waitForDuration(ctx, certificateRetryDelay) != nil {
 				return proved, err
 			}

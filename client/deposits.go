@@ -292,9 +292,18 @@ func (r *depositReader) readSelection(ctx context.Context) error {
 			return api.HistoryPage{}, cmp.Or(err, errNoNewBlock)
 		}
 		entries, err := convert.DecodeList(response.GetEntries(), "entries", convert.DecodeHistoryEntry)
-		return api.HistoryPage{Entries: entries, Next: &next}, cmp.Or(markMalformed(err), r.verifyEntries(ctx, target, r.threshold, entries, func(commit *chain.Commit, entry *api.HistoryEntry) error {
-			return proof.VerifyDeposit(r.network.ChainID, commit, r.isSelected, entry)
-		}))
+		if err != nil {
+			return api.HistoryPage{}, markMalformed(err)
+		}
+		// A deposit after a limiting change must not hide the earlier ones.
+		for ; ; entries, next = entries[:len(entries)/2], entries[len(entries)/2].Position {
+			err := r.verifyEntries(ctx, target, r.threshold, entries, func(commit *chain.Commit, entry *api.HistoryEntry) error {
+				return proof.VerifyDeposit(r.network.ChainID, commit, r.isSelected, entry)
+			})
+			if !errors.Is(err, ErrThresholdUnreachable) || !from.next.IsBefore(entries[len(entries)/2].Position) {
+				return api.HistoryPage{Entries: entries, Next: &next}, err
+			}
+		}
 	})
 	if err != nil {
 		return err

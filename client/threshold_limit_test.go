@@ -81,8 +81,22 @@ func TestStreamYieldsTheBlocksBeforeALimitingChange(t *testing.T) {
 		client, _ := startClient(t, ledger, Config{}, highThresholdBackend{Chain: ledger})
 		ctx, cancel := context.WithTimeout(t.Context(), DefaultTimeout)
 		defer cancel()
-		if blocks, err := collectBlocks(ctx, client, BlockRange{Threshold: rpctest.Threshold + 1}); len(blocks) != 4 || !errors.Is(err, ErrThresholdUnreachable) || ctx.Err() != nil {
-			t.Errorf("the stream has %d blocks and the error %v, expected the 4 of epoch 0 and ErrThresholdUnreachable", len(blocks), err)
+		// The node proves block 4, the last of epoch 0, only by its successor.
+		if blocks, err := collectBlocks(ctx, client, BlockRange{Threshold: rpctest.Threshold + 1}); len(blocks) != 3 || !errors.Is(err, ErrThresholdUnreachable) || ctx.Err() != nil {
+			t.Errorf("the stream has %d blocks and the error %v, expected the 3 that epoch 0 certifies and ErrThresholdUnreachable", len(blocks), err)
+		}
+	})
+}
+
+func TestDepositsBeforeALimitingChangeAreYielded(t *testing.T) {
+	runCases(t, listDepositRanges(), func(t *testing.T, selected DepositRange) {
+		ledger := buildChain(t, 3)
+		replaceAllKeys(t, ledger, "second")
+		extendChain(ledger, 2)
+		client, _ := startClient(t, ledger, Config{}, highThresholdBackend{Chain: ledger})
+		selected.Threshold = rpctest.Threshold + 1
+		if deposits, err := collectDeposits(t, client, ledger, selected); len(deposits) != 3 || !errors.Is(err, ErrThresholdUnreachable) {
+			t.Errorf("the stream has %d deposits and the error %v, expected the 3 of epoch 0 and ErrThresholdUnreachable", len(deposits), err)
 		}
 	})
 }

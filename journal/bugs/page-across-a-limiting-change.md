@@ -4,6 +4,6 @@
 
 **Cause.** A page is proved by its last block, which was after the change. The check for the limit looked at the first block, which had a sufficient certificate.
 
-**Fix.** Both clients cut such a page at the change, and then halve it, since the last blocks before the change can lack a certificate too.
+**Fix.** Both clients cut such a page at the change, and then halve it, since the last blocks before the change can lack a certificate too. A page that a trusted node selects ends before its first unprovable deposit.
 
-**Tests.** `TestStreamYieldsTheBlocksBeforeALimitingChange` and `deposit-lag.test.ts`.
+**Tests.** `TestStreamYieldsTheBlocksBeforeALimitingChange`, `TestDepositsBeforeALimitingChangeAreYielded` and `deposit-lag.test.ts`.

@@ -274,7 +274,12 @@ export class DepositReader {
     if (comparePositions(page.next, from) <= 0) throw new Error(`the node has no final block at height ${from.height}`);
     // One certificate usually covers the next heights too, so the proofs are fetched in sequence.
     for (const entry of response.entries) {
-      const commit = await this.chain.proveCommit(parseInteger("height", entry.height), this.thresholdPercent, node);
+      const position = { height: parseInteger("height", entry.height), index: entry.index };
+      const commit = await this.chain.proveCommit(position.height, this.thresholdPercent, node).catch((error: unknown) => {
+        // A deposit after a limiting change must not hide the earlier ones.
+        if (this.chain.network.epochs.at(-1)!.thresholdLimit >= this.thresholdPercent || comparePositions(position, from) <= 0) throw error;
+      });
+      if (!commit) return { ...page, next: position };
       page.deposits.push(verifyInclusion(this.chain.network, commit, decodeInclusion(entry)));
     }
     return page;
