@@ -24,13 +24,35 @@ func (c *Core) tryPropose() bool {
 
 // finishEra broadcasts the units that complete the checkpoint, if this node has collected them.
 func (c *Core) finishEra() {
-	c.prepareHandover(c.graph.FindBlock(c.output.Checkpoint.Block.ID))
+	last := c.graph.FindBlock(c.output.Checkpoint.Block.ID)
+	c.prepareHandover(last)
 	if c.isCollecting() && len(c.proposals[c.round]) == 0 && c.canOccupy(c.round, chain.PhaseProposal) {
 		if proposal := c.signProposal(c.round, c.buildLatestPanorama(c.round, chain.PhaseProposal)); proposal != nil {
 			c.setBase(proposal)
 		}
 	}
+	if last.NextEpoch != nil && !last.NextEpoch.Network.KeepsKey(c.config.Network, c.config.Self) {
+		c.addOwnSignature(last)
+	}
 	c.recordOverdueEvidence(0)
+}
+
+// addOwnSignature adds a unit of this validator to the checkpoint of last, which retires its key. That key signs no certificate of
+// the next epoch, so only this one can give the transition its weight. Peers fetch the transition from the node afterwards.
+func (c *Core) addOwnSignature(last *dag.Block) {
+	certificate := c.output.Checkpoint.Certificate
+	if !c.canSign() || slices.ContainsFunc(certificate.Headers, func(header *chain.Header) bool { return header.Creator == c.config.Self }) {
+		return
+	}
+	own := c.graph.GetLatest(c.config.Self)
+	if own == nil || own.Finalized != last {
+		own = c.signWitness(c.round + 1)
+	}
+	if own != nil && own.Finalized == last && own.Body.CommitHash == certificate.Commit.ComputeHash() {
+		headers := append(slices.Clone(certificate.Headers), new(own.Header))
+		chain.SortByCreator(headers)
+		c.output.Checkpoint = &chain.Checkpoint{Block: last.Header, Certificate: &chain.Certificate{Commit: certificate.Commit, Headers: headers}}
+	}
 }
 
 // tryConfirm follows the first eligible proposal whose payloads are ready, and reports whether the

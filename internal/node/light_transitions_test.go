@@ -202,21 +202,3 @@ func TestTransitionThatRetiresAKeyIsRequestedDuringItsFirstEra(t *testing.T) {
 	g.applyChange(&membership.Change{Actions: []membership.Action{removalAction}}, g.governanceKey)
 	testutil.WaitUntil(t, testTimeout, "the node has sent a request in the first era, with the limit pending", hasRequested.Load)
 }
-
-func TestKnownIssueLateSignatureOfARemovedValidatorRaisesNoTransition(t *testing.T) {
-	t.Parallel()
-	g, isDropping := createSilentValidator(t)
-	g.startNodes(4)
-	g.waitForHeight(0, highThreshold, 1)
-	isDropping.Store(true)
-	g.applyChange(&membership.Change{Actions: []membership.Action{removalAction, shortEraAction}}, g.governanceKey)
-	isDropping.Store(false)
-	g.waitForRole(3, g.nodes[3].key, "observing")
-	g.waitForSecondEra(0)
-	testutil.ExpectOccasionalFailure(t, "no node has a certificate of the last block with all signers", func() error {
-		if threshold := g.getTransitionThreshold(0); threshold != chain.MaxThreshold {
-			return fmt.Errorf("the transition has %d%%, expected %d%%", threshold, chain.MaxThreshold)
-		}
-		return nil
-	})
-}

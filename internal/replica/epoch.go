@@ -57,6 +57,7 @@ func (r *Replica) enterEpoch(isSynchronized bool) {
 		r.completeSave(checkpoint, r.config.Store.SaveCheckpoint(checkpoint))
 	}
 	if changesRole {
+		r.offerOwnSignature()
 		r.announceEpoch(network)
 		r.recordFailure(ErrRoleChanged)
 	}
@@ -79,6 +80,16 @@ func (r *Replica) enterEpoch(isSynchronized bool) {
 		r.beginCore(isSynchronized)
 	}
 	r.releaseHeldMessages()
+}
+
+// offerOwnSignature adds the last unit of a key that leaves the set to the transition, which peers then fetch. No later certificate
+// has that key. Peers close its connections at the change, so a late validator gets the epoch with their certificate.
+func (r *Replica) offerOwnSignature() {
+	if r.isValidator && r.err == nil {
+		if own := r.core.GetDAG().GetLatest(r.self); own != nil {
+			r.recordFailure(r.config.Epochs.OfferSigner(r.config.Network.Epoch+1, &own.Header))
+		}
+	}
 }
 
 // buildPeerComponents creates the parts that depend on the validator set, and keep nothing from one epoch to the next.

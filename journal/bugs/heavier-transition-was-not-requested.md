@@ -9,7 +9,12 @@ Earlier requests alone left the false error in 1 of 36 replacements, for 0.2 s. 
 
 **Cost.** One more request per interval while a transition is below 66%. After the retirement of a key, each observer sends its transition once to each connected validator.
 
-**Open.** If no checkpoint that reaches a validator has the removed key's signature, the transition stays light: a node stops collecting signatures of the last block when it leaves the epoch. That remained in 1 of 55 fault-free removals on busy cores. `TestKnownIssueLateSignatureOfARemovedValidatorRaisesNoTransition` shows that.
+**The retired key's own signature.** In 1 of 55 fault-free removals on busy cores, no node had it. Peers close that key's connections at the change, so a late validator often loses the last bundle, and takes the epoch with the certificate of its peers.
+It now adds its own last unit to that transition. If it completes the checkpoint before it has named the last block, it signs one more ordinary witness. In the simulator, with 20 or 30 ms of extra latency, the light transitions fell from 32 of 32 runs to none.
+
+**Open.** A validator that has not finalized the last block when its peers leave signs nothing (`TestKnownIssueRetiredKeyThatMissesTheLastRoundsRaisesNoTransition`): 4 of 16 runs at 40 ms, and 14 of 16 at 120 ms, in rounds of about 30 ms.
+The earlier expected failure on real nodes dropped all messages of that validator for 16 rounds. It was thus absent, and the window rule kept it from signing, so this test replaces that one.
+It could sign the certified commit without a unit. That was rejected, since the bound of a certificate needs signers that have followed the validity rules and executed the block.
 A node can still raise a limit that it has declared, if its first requests miss every holder of the heavier transition. The Go client declares the limit by era alone.
 
-**Tests.** `TestSignersOfTwoLightTransitionsAreMerged`, `TestValidatorsFetchAHeavierTransitionFromAnObserver`, `TestLimitIsNotDeclaredWhileItsEpochIsPending` and `TestTransitionThatRetiresAKeyIsRequestedDuringItsFirstEra`.
+**Tests.** `TestTransitionGetsTheSignatureOfARetiredKeyThatArrivesLate`, `TestRetiredKeySignsTheLastBlockAfterItsCheckpoint`, `TestSignersOfTwoLightTransitionsAreMerged`, `TestValidatorsFetchAHeavierTransitionFromAnObserver`, `TestLimitIsNotDeclaredWhileItsEpochIsPending` and `TestTransitionThatRetiresAKeyIsRequestedDuringItsFirstEra`.

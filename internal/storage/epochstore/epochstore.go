@@ -199,6 +199,23 @@ func (s *Store) OfferTransition(epoch chain.Epoch, transition *membership.Transi
 	return entry != nil, s.storeRaisedTransition(entry, err)
 }
 
+// OfferSigner adds header to the stored transition to epoch, if it names the last block before that epoch and its commit. An error is fatal.
+func (s *Store) OfferSigner(epoch chain.Epoch, header *chain.Header) error {
+	stored, err := s.readTransition(epoch)
+	if err != nil {
+		return err
+	}
+	commit, offered := chain.ReadCommit(codec.NewReader(stored.Certificate)), *stored
+	if header.Body.Finalized != commit.BlockID || header.Body.CommitHash != commit.ComputeHash() {
+		return nil
+	}
+	offered.Certificate = (&chain.Certificate{Commit: commit, Headers: []*chain.Header{header}}).Append(nil)
+	if _, err = s.OfferTransition(epoch, &offered); errors.Is(err, chain.ErrInvalid) {
+		return nil
+	}
+	return err
+}
+
 // mergeSigners adds the signers of the stored certificate of the last block to that of offered. The result is not verified.
 // It returns offered if that is malformed, or if the result would not decode.
 func (s *Store) mergeSigners(epoch chain.Epoch, stored, offered *membership.Transition) *membership.Transition {
