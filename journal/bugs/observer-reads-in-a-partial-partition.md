@@ -14,3 +14,8 @@ a replacement (`TestValidatorWithoutAQuorumRelaysTheReadOfItsObserver`). Request
 
 **Remains.** An observer that is over three hops from a quorum, and can reach no better peer, still fails (`TestKnownIssueObserverWithoutAQuorumInThreeHopsRefusesReads`).
 Waiving the validators that its peers cannot reach was rejected, because it brings back old nonces at the end of a partition.
+Three further options were considered and not built:
+
+- Relaying validators' requests, with a hop limit, only moves the limit. It also adds requests at each start of a large network, when no validator reaches a quorum yet.
+- A block that carries the observer's nonce works over any number of hops, but needs a new kind of entry without a fee.
+- Leaving service after an unconfirmed read would also stop the submissions and proofs that such an observer still serves.

@@ -30,6 +30,8 @@ A block is *ambiguous* if its rules version is 1 or 2 and it has a transfer from
 ## What remains
 
 - While under a third has signed the valid result and no quorum the void one, the absent validators decide. If they never return, the chain needs an export. `TestKnownIssueSplitWithAnAbsentValidatorWaitsForIt` shows it.
+  No rule on the existing signatures avoids that. Take four validators, one of them absent. With two void results and one valid, a void certificate may exist, so progress needs the valid one to switch. In the mirrored case the void one must switch.
+  If a rule allows both, a tie of two and two lets one validator of each side switch, each without seeing its partner. Old signatures stay valid, so both results then have three. One of the two cases must wait, unless the validators first agree on a result in a further protocol, which is not built.
 - A result that a validator had only attested, for a block that it had not yet stored or named as finalized, is not kept.
 - Hostile validators that sign both results count toward the third of rule 3. No rule can resolve a tie without that risk.
 - The rules apply at a start. A validator that learns of the deciding signatures or certificate later needs one more restart.
