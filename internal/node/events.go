@@ -125,6 +125,8 @@ type snapshot struct {
 	// validators and the validators of listPeers are indexed as in network.
 	network    *chain.Network
 	validators []replica.ValidatorView
+	// retiredEvidence has the records that no longer apply in network.
+	retiredEvidence []*chain.Evidence
 	// listPeers reads the mesh at its first call.
 	listPeers func() []mesh.PeerStats
 	// superseded is closed when a newer snapshot exists.
@@ -161,7 +163,7 @@ func (i *inspector) getLatest() *snapshot {
 // publishSnapshot runs on the loop.
 func (n *node) publishSnapshot() {
 	next := &snapshot{time: time.Now(), status: n.replica.GetStatus(), validators: n.replica.GetValidatorViews(n.getTime()), superseded: make(chan struct{})}
-	next.network = n.replica.GetNetwork()
+	next.network, next.retiredEvidence = n.replica.GetNetwork(), n.replica.ListRetiredEvidence()
 	n.events.removeRetiredEvidence(next.network)
 	next.listPeers = sync.OnceValue(func() []mesh.PeerStats {
 		// The mesh may be in a later epoch by now.

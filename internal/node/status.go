@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -393,9 +394,14 @@ func (n *node) ListPeers() []api.Peer {
 func (n *node) ListEvidence() []*chain.Evidence {
 	current := n.getSnapshot()
 	omitsOwnKey := n.isValidator && !current.validators[n.validatorIndex].IsBanned
-	return slices.DeleteFunc(n.events.listEvidence(), func(evidence *chain.Evidence) bool {
+	records := slices.DeleteFunc(n.events.listEvidence(), func(evidence *chain.Evidence) bool {
 		return !evidence.AppliesIn(current.network) || (omitsOwnKey && evidence.GetValidator() == n.validatorIndex)
 	})
+	records = slices.Concat(current.retiredEvidence, records)
+	slices.SortStableFunc(records, func(first, second *chain.Evidence) int {
+		return cmp.Compare(first.GetValidator(), second.GetValidator())
+	})
+	return records
 }
 
 // GetGenesis implements api.NodeBackend.

@@ -159,6 +159,9 @@ func (r *Replica) forgetRetiredKeys() {
 		}
 	}
 	isRetired := func(evidence *chain.Evidence) bool { return !evidence.AppliesIn(network) }
+	for _, evidence := range r.evidence {
+		r.retireEvidence(evidence)
+	}
 	reported := slices.DeleteFunc(slices.Clone(r.evidence[:r.reports.evidenceCount]), isRetired)
 	unreported := slices.DeleteFunc(slices.Clone(r.evidence[r.reports.evidenceCount:]), isRetired)
 	r.highestHeaders, r.evidence, r.reports.evidenceCount = headers, append(reported, unreported...), len(reported)

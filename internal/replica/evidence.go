@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/codec"
+	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/peer/requester"
 	"github.com/bulrush-network/bulrush/internal/peer/scheduler"
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
@@ -54,16 +55,32 @@ func (r *Replica) isNewAndAuthentic(evidence *chain.Evidence) bool {
 	return r.findEvidence(evidence.GetValidator()) == nil && evidence.AppliesIn(r.config.Network) && evidence.Verify(r.config.Network, r.config.Verifier) == nil
 }
 
-// bindLoggedEvidence keeps the records of the replayed log that a key of the current epoch has signed.
+// bindLoggedEvidence keeps the authentic records of the replayed log. Those against former keys go to retiredEvidence.
 func (r *Replica) bindLoggedEvidence() {
 	logged := r.evidence
 	r.evidence = nil
 	for _, evidence := range logged {
 		if r.isNewAndAuthentic(evidence) {
 			r.evidence = append(r.evidence, evidence.BindSigner(r.config.Network))
+		} else {
+			r.retireEvidence(evidence)
 		}
 	}
 }
+
+// retireEvidence keeps the first authentic record against a key that has left the set. It bans nobody, and no peer gets it.
+// A record whose era has become that of another key is dropped, since no client could verify it.
+func (r *Replica) retireEvidence(evidence *chain.Evidence) {
+	network := r.config.Network
+	key := *evidence.GetKey(network)
+	isHeld := slices.ContainsFunc(r.retiredEvidence, func(held *chain.Evidence) bool { return *held.GetKey(network) == key })
+	if !isHeld && !evidence.AppliesIn(network) && membership.GetState(network).IsRetired(key) && evidence.Verify(network, r.config.Verifier) == nil {
+		r.retiredEvidence = append(r.retiredEvidence, evidence)
+	}
+}
+
+// ListRetiredEvidence returns one record for each equivocator whose key the chain has retired. The caller must not modify the result.
+func (r *Replica) ListRetiredEvidence() []*chain.Evidence { return r.retiredEvidence }
 
 // removeFalseBan removes a logged record that accuses the log's own key, but that another key has signed. Release 0.5.0 logged those.
 // The core of the log needs any other record for the replay of its units.

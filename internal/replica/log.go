@@ -27,7 +27,7 @@ const (
 	recordPayload = 3
 	// recordHeights raises the final heights. It has a threshold and a height for each step of the table.
 	recordHeights = 4
-	// recordEvidence holds evidence that no core has recorded.
+	// recordEvidence holds evidence that no core has recorded, or against a retired key.
 	recordEvidence = 5
 
 	// An era record of version 1 also has the content of a recordFirstEra.
@@ -47,8 +47,10 @@ type logState struct {
 	// highestHeaders has each validator's highest header of earlier eras, or nil.
 	highestHeaders []*chain.Header
 	// evidence has one record per equivocator, in the order of recording.
-	evidence     []*chain.Evidence
-	finalHeights chain.FinalHeights
+	evidence []*chain.Evidence
+	// retiredEvidence has the records against keys that have left the set. It only grows.
+	retiredEvidence []*chain.Evidence
+	finalHeights    chain.FinalHeights
 	// syncedHeights is the part of finalHeights that survives a crash.
 	syncedHeights chain.FinalHeights
 	// logIdentity is the recorded identity of the files. It is zero from the detection of a copy until bindLog.
@@ -346,6 +348,9 @@ func (r *Replica) rewriteLog() { r.replaceLogRecords((*wal.Log).Rotate) }
 func (r *Replica) replaceLogRecords(replace func(*wal.Log, ...[]byte) error) {
 	identityRecords, err := r.listIdentityRecords()
 	records := slices.Concat([][]byte{r.encodeEraRecord(r.config.Network, r.config.PublicKey)}, r.listFinalityRecords(), identityRecords)
+	for _, evidence := range r.retiredEvidence {
+		records = append(records, evidence.Append([]byte{recordEvidence}))
+	}
 	if err == nil && r.log != nil {
 		err = replace(r.log, records...)
 	} else if err == nil {

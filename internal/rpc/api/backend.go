@@ -112,7 +112,7 @@ type NodeBackend interface {
 	GetStatus() NodeStatus
 	// ListPeers returns every other validator, connected or not, and then the connected observers.
 	ListPeers() []Peer
-	// ListEvidence returns one record per equivocator, in ascending order of validator index.
+	// ListEvidence returns one record per equivocating key, retired ones included, in ascending order of validator index.
 	ListEvidence() []*chain.Evidence
 	// GetGenesis returns the contents of the genesis file. The caller must not modify them.
 	GetGenesis() []byte

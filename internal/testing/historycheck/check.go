@@ -326,9 +326,7 @@ func (k *Checker) checkCall(call *Call) {
 			}
 		}
 		for index := range k.Nodes {
-			// Nodes list no evidence against a key that a change has retired.
-			isRetired := k.hasEvent(index, "change", 0, call.End)
-			if earlier := k.accepted[nodeTransfer{call.Node, fmt.Sprint("evidence", index)}]; earlier != nil && earlier.End < call.Start && call.isSuccess() && !isRetired {
+			if earlier := k.accepted[nodeTransfer{call.Node, fmt.Sprint("evidence", index)}]; earlier != nil && earlier.End < call.Start && call.isSuccess() {
 				fault, state := k.describeContext(call, observation{call: earlier})
 				k.expect(seen[index] || (strings.HasSuffix(fault, "data-loss") && state != "ready"), fmt.Sprintf("evidence-kept [%s %s]", fault, state), call, "record of validator %d is missing", index)
 			}
