@@ -37,7 +37,17 @@ func (c *Core) DescribeCommitConflict() string {
 	}
 	description := fmt.Sprintf("validators have computed different commit hashes at height %d: %s", block.Height, strings.Join(descriptions, ", "))
 	if commit, isKnown := c.commits[block]; isKnown {
-		description += fmt.Sprintf(", and this node has %s", commit.ComputeHash())
+		ownHash, otherWeight := commit.ComputeHash(), chain.Weight(0)
+		description += fmt.Sprintf(", and this node has %s", ownHash)
+		for _, counted := range tallies {
+			if counted.commitHash != ownHash {
+				otherWeight += counted.weight
+			}
+		}
+		// Faulty validators can sign any hash, so only a third of the weight shows that an honest one disagrees.
+		if c.validators.IsQuorum(c.validators.TotalWeight - otherWeight) {
+			return description + "; under a third of the weight has another one, so keep this node's data; start the absent validators, and upgrade and restart those that differ"
+		}
 	}
 	return description + "; upgrade and restart the validators, and remove data/ledger where a result then still differs"
 }

@@ -155,3 +155,21 @@ func TestKnownIssueSplitWithAnAbsentValidatorWaitsForIt(t *testing.T) {
 		return nil
 	})
 }
+
+// Validator 3 is absent, so validator 0, which alone has a void result, prevents a certificate.
+func TestOnlyAThirdOfTheWeightMakesANodeAdviseARepair(t *testing.T) {
+	t.Parallel()
+	var reasons []string
+	scenario := newAmbiguousScenario(4, secondEraTime, []int{0}, func(r *run) {
+		r.safeThreshold = chain.NetworkThreshold
+		r.runAt(secondEraTime+8*time.Second, func() { reasons = []string{r.nodes[0].getStatus().Reason, r.nodes[1].getStatus().Reason} })
+	})
+	scenario.Parameters.EraRounds, scenario.StopsAtHeal = 64, true
+	scenario.Faults = []Fault{{Kind: FaultKill, Nodes: []int{3}, Start: secondEraTime - 200*time.Millisecond, Duration: 9 * time.Second}}
+	requireFault(t, runChecked(t, scenario), FaultKill)
+	for index, reason := range reasons {
+		if !strings.Contains(reason, "different commit hashes") || strings.Contains(reason, "remove data/ledger") != (index == 0) {
+			t.Errorf("validator %d has the reason %q, expected the hashes, and a repair only at validator 0", index, reason)
+		}
+	}
+}
