@@ -133,7 +133,8 @@ func (i *invocation) submitChange(governed *governedChain, file *changeFile) err
 			return errors.Join(i.printChange(file.ChainID, &file.Change, epoch), i.waitForSpends(governed, &file.Change, epoch))
 		} else if isRefused && updateErr == nil && refusal.IsFinal() {
 			return submitErr
-		} else if isRefused && updateErr == nil && !wasAccepted {
+		} else if isRefused && updateErr == nil && !wasAccepted && refusal.Cause != membership.CauseExpired {
+			// The next blocks decide an expiry, so the command waits for that.
 			return fmt.Errorf("%w. No node has accepted this submission, but a node that holds the change from another one can apply it until %s",
 				submitErr, membership.FormatSeconds(file.ExpiresAt))
 		} else if err := errors.Join(submitErr, updateErr); err != nil && ctx.Err() == nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -163,11 +164,17 @@ func (r *Replica) isChangePending(change *membership.Change) bool {
 	return slices.ContainsFunc(r.changes.pending, func(held *pendingChange) bool { return isEqual(held.Change) })
 }
 
-// isObsolete reports whether a submitted change has expired by the clock, or before its rival. It is then neither
-// taken nor refused, since a block that others have voted for may carry it until a later one is final.
-func (r *Replica) isObsolete(change *membership.Change) bool {
-	rival := r.changes.findRival(change)
-	return change.CheckExpiry(r.config.GetWallTime()) != nil || (rival != nil && rival.ExpiresAt > change.ExpiresAt)
+// checkObsolescence returns a refusal if a submitted change has expired by the clock, or before its rival. That is
+// not final, since a block that others have voted for may carry the change until a later one is final.
+func (r *Replica) checkObsolescence(change *membership.Change) error {
+	if wallTime := r.config.GetWallTime(); change.CheckExpiry(wallTime) != nil {
+		return membership.RefuseTemporarily(membership.CauseExpired, "it expired at %s by the node's clock, which shows %s, but no final block is past that time yet",
+			membership.FormatSeconds(change.ExpiresAt), membership.FormatSeconds(wallTime.ToSeconds()))
+	}
+	if rival := r.changes.findRival(change); rival != nil && rival.ExpiresAt > change.ExpiresAt {
+		return membership.RefuseTemporarily(membership.CauseConflict, "a pending change of the same signers expires later, at %s", membership.FormatSeconds(rival.ExpiresAt))
+	}
+	return nil
 }
 
 // SubmitChange passes a client's change, whose signatures the caller has checked, to the leaders. A validator does so
@@ -176,10 +183,10 @@ func (r *Replica) SubmitChange(now time.Duration, change *membership.Change) err
 	r.now = now
 	if held := r.changes.findChange(change.Append(nil)); held != nil {
 		r.spreadChange(held)
-	} else if err := r.checkSubmission(change); err != nil && !r.isChangePending(change) {
-		return err
-	} else if err == nil && !r.isObsolete(change) {
+	} else if err := cmp.Or(r.checkSubmission(change), r.checkObsolescence(change)); err == nil {
 		r.spreadChange(r.changes.addChange(change))
+	} else if !r.isChangePending(change) {
+		return err
 	}
 	return nil
 }
@@ -232,7 +239,7 @@ func (r *Replica) handleChange(peer transport.PeerID, encoded []byte, age time.D
 		// Its sender may have another block time or other standings, so a refusal is no fault.
 		// A validator has accepted the change, so this node holds it whoever is active.
 		if isFromValidator && (r.changes.isSuperseded(changes[0]) || r.checkChange(changes[0], r.buildChangeContext()) != nil) ||
-			!isFromValidator && (r.hasStalledWithin(age) || r.isObsolete(changes[0]) || r.checkSubmission(changes[0]) != nil) {
+			!isFromValidator && (r.hasStalledWithin(age) || r.checkObsolescence(changes[0]) != nil || r.checkSubmission(changes[0]) != nil) {
 			return
 		}
 		err = changes[0].VerifySignatures(r.config.Network.ChainID, r.config.Verifier)

@@ -7,6 +7,7 @@
 
 **Fix.** `Refusal.IsFinal` holds only if no later state can admit the change. Any other error is `change does not apply now`, with the code `failed_precondition` in the API, and `submit` adds the time until which another node can apply the change.
 A client of 0.5.0 retries that error and then reports a change that has not taken effect yet, which is true. A new client also corrects the three temporary causes of an old node.
+An independent test then read that a node answered a change with success and dropped it, if that had expired by its clock or had a rival with a later expiry. Both are now such errors too (`TestChangeThatExpiresInAStallNeverApplies`).
 
 **Not chosen.** A notice of the refusal can arrive after the change's block, and gives each validator a veto. A delay does not help against a longer partition. A block that records the refusal needs a new format, and a stalled chain has no blocks.
 Accepting every such change would keep each mistaken removal pending for a week.

@@ -121,7 +121,7 @@ func (d *draft) applyChange(change *Change) error {
 		return nil
 	}
 	if _, err := buildValidatorSet(d.Members); err != nil {
-		return refuseTemporarily(CauseConflict, "%v", err)
+		return RefuseTemporarily(CauseConflict, "%v", err)
 	}
 	if err := budget.spendChurn(usage, previousMembers, d.context.Time.ToSeconds(), &d.parameters); err != nil {
 		return err
@@ -138,7 +138,7 @@ func (d *draft) applyAction(action *Action) error {
 	switch action.Kind {
 	case AddValidator:
 		if _, found := d.FindMember(action.Name); found {
-			return refuseTemporarily(CauseConflict, "there is already a validator named %s", action.Name)
+			return RefuseTemporarily(CauseConflict, "there is already a validator named %s", action.Name)
 		}
 		d.addMember(Member{Name: action.Name, Key: action.Key, Weight: action.Weight, OperatorKey: action.OperatorKey, Address: action.Address})
 	case SetParameter:

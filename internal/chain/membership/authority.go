@@ -71,7 +71,7 @@ func (d *draft) checkAdoption(change *Change) error {
 	for _, approval := range change.Approvals {
 		index, found := validators.FindIndex(approval.Key)
 		if !found {
-			return refuseTemporarily(CauseUnderSigned, "signer %s is not the consensus key of a validator", approval.Key)
+			return RefuseTemporarily(CauseUnderSigned, "signer %s is not the consensus key of a validator", approval.Key)
 		}
 		if !d.context.Banned[index] {
 			signedWeight += validators.Weights[index]
@@ -83,7 +83,7 @@ func (d *draft) checkAdoption(change *Change) error {
 		}
 	}
 	if required := validators.GetSupermajority(unbannedWeight); signedWeight < required {
-		return refuseTemporarily(CauseUnderSigned, "unbanned validators of weight %d have signed the adoption, expected %d", signedWeight, required)
+		return RefuseTemporarily(CauseUnderSigned, "unbanned validators of weight %d have signed the adoption, expected %d", signedWeight, required)
 	}
 	return nil
 }
@@ -94,7 +94,7 @@ func (d *draft) checkOperatorAuthority(change *Change) error {
 	if d.IsRetired(change.ValidatorKey) {
 		return refuse(CauseReplayed, "consensus key %s has already left the validator set", change.ValidatorKey)
 	} else if index < 0 || !strings.EqualFold(d.Members[index].Name, action.Name) {
-		return refuseTemporarily(CauseConflict, "no validator has the name %s and the consensus key %s", action.Name, change.ValidatorKey)
+		return RefuseTemporarily(CauseConflict, "no validator has the name %s and the consensus key %s", action.Name, change.ValidatorKey)
 	}
 	member := &d.Members[index]
 	signers := member.listSigners(action)
@@ -102,7 +102,7 @@ func (d *draft) checkOperatorAuthority(change *Change) error {
 	case action.Kind == SetOperatorKey && member.OperatorKey != zeroKey:
 		return refuse(CauseReplayed, "validator %s already has an operator key, which only %s replaces", member.Name, ReinstateValidator)
 	case action.Kind != SetOperatorKey && member.OperatorKey == zeroKey:
-		return refuseTemporarily(CauseUnderSigned, "validator %s has no operator key; set one with %s", member.Name, SetOperatorKey)
+		return RefuseTemporarily(CauseUnderSigned, "validator %s has no operator key; set one with %s", member.Name, SetOperatorKey)
 	}
 	if action.Key == member.OperatorKey && action.Kind == RotateKey || action.OperatorKey == member.Key {
 		return refuse(CauseConflict, "the operator key and the consensus key must differ")

@@ -42,8 +42,8 @@ func refuse(cause Cause, format string, arguments ...any) error {
 	return &Refusal{Cause: cause, Detail: fmt.Sprintf(format, arguments...)}
 }
 
-// refuseTemporarily is refuse for a cause that another change or a ban can remove.
-func refuseTemporarily(cause Cause, format string, arguments ...any) error {
+// RefuseTemporarily returns a Refusal that is not final, for a cause that a later state or another node may not have.
+func RefuseTemporarily(cause Cause, format string, arguments ...any) error {
 	return &Refusal{Cause: cause, Detail: fmt.Sprintf(format, arguments...), dependsOnState: true}
 }
 

@@ -26,6 +26,16 @@ func (n *node) submitChange(change *membership.Change) membership.Cause {
 	return ""
 }
 
+// requireTemporaryRefusal checks that the node neither takes change nor refuses it for good.
+func (n *node) requireTemporaryRefusal(t *testing.T, change *membership.Change, expected membership.Cause) {
+	t.Helper()
+	defer n.scheduleBatchEnd()
+	err := n.replica.SubmitChange(n.getLocalTime(), change)
+	if refusal, found := errors.AsType[*membership.Refusal](err); !found || refusal.IsFinal() || refusal.Cause != expected {
+		t.Errorf("seed %d: the error is %v, expected the cause %s and no final refusal, since a block may carry the change", n.run.scenario.Seed, err, expected)
+	}
+}
+
 // newGovernedScenario has governance keys, which only a scenario with a change gets. The addition of a member is skipped.
 func newGovernedScenario(validatorCount int) *Scenario {
 	scenario := newLongEraScenario(validatorCount)
@@ -91,7 +101,7 @@ func TestChangeThatExpiresInAStallNeverApplies(t *testing.T) {
 		submissionTime, clockError time.Duration
 		expectedCause              membership.Cause
 	}{
-		"first submission after the expiry": {10 * time.Second, 0, ""},
+		"first submission after the expiry": {10 * time.Second, 0, membership.CauseExpired},
 		"submission before the expiry":      {7 * time.Second, 0, ""},
 		"a leader ignores the expiry":       {10 * time.Second, -time.Hour, ""},
 	} {
@@ -108,15 +118,22 @@ func TestChangeThatExpiresInAStallNeverApplies(t *testing.T) {
 					}
 					membershiptest.SignChange(r.network.ChainID, change, membership.GetState(r.latest).Governance.Keys...)
 					r.runAt(test.submissionTime, func() {
-						if cause := r.nodes[0].submitChange(change); cause != test.expectedCause {
-							t.Errorf("seed %d: the cause is %q, expected %q", seed, cause, test.expectedCause)
+						if test.expectedCause != "" {
+							r.nodes[0].requireTemporaryRefusal(t, change, test.expectedCause)
+						} else if cause := r.nodes[0].submitChange(change); cause != "" {
+							t.Errorf("seed %d: the cause is %q, expected none", seed, cause)
 						}
 					})
 					// Only a final block past the expiry makes a refusal final.
 					r.runWhen(func() bool {
 						return r.nodes[1].isRunning() && change.CheckExpiry(r.nodes[1].store.GetLastCommit().Time) != nil
 					}, func() {
-						r.runAt(r.now+2*time.Second, func() { finalCause = r.nodes[1].submitChange(change) })
+						r.runAt(r.now+2*time.Second, func() {
+							refusal, found := errors.AsType[*membership.Refusal](r.nodes[1].replica.SubmitChange(r.nodes[1].getLocalTime(), change))
+							if found && refusal.IsFinal() {
+								finalCause = refusal.Cause
+							}
+						})
 					})
 				}
 				result := runChecked(t, scenario)
@@ -263,9 +280,7 @@ func TestReplacedChangeNeverReplacesItsCorrection(t *testing.T) {
 			}
 		})
 		r.runAt(7500*time.Millisecond, func() {
-			if cause := r.nodes[1].submitChange(halt); cause != "" {
-				t.Errorf("the replaced change has the cause %q, expected none, since a block may carry it", cause)
-			}
+			r.nodes[1].requireTemporaryRefusal(t, halt, membership.CauseConflict)
 		})
 		r.runAt(scenario.MinDuration-time.Millisecond, func() { isHalted = r.latest.IsHalted })
 	}
