@@ -1,6 +1,7 @@
 // Resends a signed transfer until a proof shows that it is final or expired.
 import type { ChainReader } from "./chain.js";
 import { bytesToHex, concatBytes, HASH_BYTES, parseInteger, Reader, requireCondition } from "./encoding.js";
+import { ExpiryQueue } from "./expiry-queue.js";
 import type { TaggedResult } from "./generated/bulrush/v1/bulrush_pb.js";
 import { DEFAULT_THRESHOLD_PERCENT } from "./network.js";
 import { type ApiNode, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
@@ -71,6 +72,7 @@ class BatchQueue {
 
 export class Submitter {
   readonly #queues = new Map<string, BatchQueue>();
+  readonly #expiryQueues = new Map<string, ExpiryQueue>();
 
   constructor(private readonly chain: ChainReader) {}
 
@@ -107,7 +109,7 @@ export class Submitter {
     const key = `${node.url} ${thresholdPercent}`;
     if (!this.#queues.has(key)) this.#queues.set(key, new BatchQueue(node, thresholdPercent));
     const { status, reason, outcome, height, index, path } = await this.#queues.get(key)!.sendTransfer(encodeTransfer(signed), deadlineMs);
-    if (status === "expired") return this.#proveExpiry(node, signed, Math.max(thresholdPercent, DEFAULT_THRESHOLD_PERCENT));
+    if (status === "expired") return this.#proveExpiry(node, signed, Math.max(thresholdPercent, DEFAULT_THRESHOLD_PERCENT), deadlineMs);
     if (status !== "final") return reason;
     requireCondition(path.length <= MAX_PATH_LENGTH * HASH_BYTES, `path has ${path.length} bytes, expected at most ${MAX_PATH_LENGTH} hashes`);
     const commit = await this.chain.proveCommit(parseInteger("height", height), thresholdPercent, node);
@@ -119,11 +121,12 @@ export class Submitter {
     return result;
   }
 
-  async #proveExpiry(node: ApiNode, signed: SignedTransfer, thresholdPercent: number): Promise<ExpiredResult> {
+  async #proveExpiry(node: ApiNode, signed: SignedTransfer, thresholdPercent: number, deadlineMs: number): Promise<ExpiredResult> {
     const { network } = this.chain;
-    const query = { id: bytesToHex(computeTransferId(network.chainId, signed)), expiresAt: BigInt(signed.expiresAt) };
-    const { proofs: [proof] } = await node.service.getExpiryProofs({ transfers: [query], thresholdPercent }, { timeoutMs: ATTEMPT_TIMEOUT_MS });
-    requireCondition(proof?.absence.length, "the node reports an expiry without a proof");
+    const key = `${node.url} ${thresholdPercent}`;
+    if (!this.#expiryQueues.has(key)) this.#expiryQueues.set(key, new ExpiryQueue(node, thresholdPercent));
+    const proof = await this.#expiryQueues.get(key)!.fetchProof(bytesToHex(computeTransferId(network.chainId, signed)), signed.expiresAt, deadlineMs);
+    requireCondition(proof.absence.length > 0, "the node reports an expiry without a proof");
     const commit = await this.chain.proveCommit(parseInteger("height", proof.height), thresholdPercent, node);
     const result = await verifyAbsence(network, commit, signed, proof.absence);
     await this.chain.ancestry.confirmResult(commit, result, signed.expiresAt);
