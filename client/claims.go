@@ -213,6 +213,8 @@ func (s *submitter) handleProofError(claiming *attempt, err error) {
 		failed.reason = ReasonInvalidProof
 	case errors.As(err, new(*PrunedError)):
 		failed.reason = ReasonPruned
+	case errors.Is(err, ErrThresholdUnreachable):
+		failed.reason = ReasonThresholdUnreachable
 	}
 	s.handleFailure(claiming, failed)
 }

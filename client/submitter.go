@@ -244,6 +244,8 @@ func (s *submitter) abandonSubmissions(reason Reason, submissions ...*submission
 		case open.route == nil:
 		case len(open.prunedNodes) > 0 && reason == ReasonTimeout:
 			s.finishSubmission(open, buildResult(StatusUnknown, ReasonPruned, nil))
+		case open.result.Reason == ReasonThresholdUnreachable && open.mayBeAccepted && reason == ReasonTimeout:
+			s.finishSubmission(open, buildResult(StatusUnknown, ReasonThresholdUnreachable, nil))
 		case open.mayBeAccepted || slices.ContainsFunc(open.attempts, func(other *attempt) bool { return other.isConnected != nil }):
 			s.finishSubmission(open, buildResult(StatusUnknown, reason, nil))
 		case reason == ReasonCanceled:

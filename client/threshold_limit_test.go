@@ -101,6 +101,25 @@ func TestDepositsBeforeALimitingChangeAreYielded(t *testing.T) {
 	})
 }
 
+// highThresholdSubmitter reports each transfer as final at any threshold.
+type highThresholdSubmitter struct{ highThresholdBackend }
+
+func (b highThresholdSubmitter) Submit(ctx context.Context, request *api.SubmitRequest, deliver func([]api.Result)) {
+	lowered := *request
+	lowered.Threshold = DefaultThreshold
+	b.Chain.Submit(ctx, &lowered, deliver)
+}
+
+func TestResendAboveTheLimitOfAChangeNamesThatLimit(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildChain(t, 1)
+		replaceAllKeys(t, ledger, "second")
+		client, _ := startClient(t, ledger, Config{}, highThresholdSubmitter{highThresholdBackend{Chain: ledger}})
+		result := client.Submit(t.Context(), signTransfer(ledger, 0, 5, 1), SubmitOptions{Threshold: rpctest.Threshold + 1, Timeout: 10 * time.Second})
+		expectResult(t, result, StatusUnknown, ReasonThresholdUnreachable)
+	})
+}
+
 func TestSlowStreamBeforeALimitingChangeContinues(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		ledger := buildChain(t, 3)

@@ -8,3 +8,5 @@
 During the first era after the change, and for at least 6 s, the limit can still rise, so transfers are admitted. Clients that do not know the reason, and the Go client with `SkipProofs`, try other nodes until their timeout.
 
 **Test.** `TestSubmissionAboveALimitIsRefusedBeforeAdmission`.
+
+**Later.** A resend that the Go client could not prove for that limit still ended with `timeout`, also in `resolve`. It now keeps the reason (`TestResendAboveTheLimitOfAChangeNamesThatLimit`).
