@@ -22,4 +22,12 @@ A deadline for the histories, without the race, was rejected: a slow link would 
 
 **Tests.** `TestSlowArchiveDoesNotThrottleADepositStream`, `TestSlowHistoryYieldsToTheBlocks`, `TestPagesOfALaggingDepositStreamGrow`, `TestLateHistoriesLeaveTheArchivesBudgetToTheBlocks`, `TestEvictionKeepsTheCountsOfADepositStream` and `deposit-lag.test.ts`.
 
+**Result.** Streams that resume 10 minutes behind at 3,000 transfers a second, with one validator, an archive on two cores and the client on one, beside other work. Seconds until the lag is under 5 s, and peak MiB, from one run each:
+
+| addresses | transfers to 100 addresses, archive without samples: Go | TypeScript | all to one address: Go | TypeScript |
+| --- | --- | --- | --- | --- |
+| 1 | 3 s, 63 | 51 s, 291 | 56 s, 117 | 123 s, 326 |
+| 100 | 62 s, 164 | 96 s, 334 | 47 s, 118 | 115 s, 247 |
+| 101 | 20 s, 36 | 82 s, 200 | 36 s, 36 | 114 s, 218 |
+
 **Cost.** While the histories are late, the client downloads blocks too. A lying archive can still delay a current stream by 2 to 5 s, and make it filter blocks.

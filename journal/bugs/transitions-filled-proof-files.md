@@ -10,6 +10,7 @@
 
 **Tests.** `TestAnchorSparesTheEarlierTransitions`, `TestAnchoredClientFetchesTheEpochsOfEarlierBlocks`, `TestNodeCannotFalsifyTheSummaryOfAnAnchor`, `TestOnlyTheLatestTransitionsStayInMemory`, `TestHeavierTransitionReplacesOneOnDisk` and `TestRecordThatIsDamagedAfterTheStartIsNotServed`.
 The first reproduction builds an anchor of three fields and verifies from the genesis, so it was ported: a file of 138 MB of transitions still cannot be written, and its error now names the remedy.
+With the fourth field, the same 6,000 changes give files of 2.9 and 5.3 KB, a transfer takes 0.1 s, and the validator holds 46 MiB, against 25 at epoch 1,000.
 
 **What remains.**
 
