@@ -16,3 +16,7 @@ of the segment with `fallocate` and repairs the rest as a damaged file. That las
 proportion to the kept blocks, or a much lower cap would delete all history. Test: `TestOpenCountsUnopenedIndexesInProportionToTheBlocks`.
 
 **Cost.** A start on a full disk deletes blocks that peers could otherwise have fetched.
+
+**A disk that a flush had filled did not count as full.** With 10,000 transfers a second on 72 MiB, a start removed the unfinished flush, and its trial write of one small segment fitted in that space. The same flush then failed again.
+The trial now has the size of the ledger, up to 32 MiB. The stored outcomes also kept 14 MB above their lowered limit, which a start now applies. Disks of 32, 40, 56 and 100 MiB had recovered without that.
+Tests: `TestOpenPrunesIfTheDiskLacksTheSpaceForTheNextState`, `TestOpenDeletesTheFilesBeyondALowerLimit`.

@@ -15,4 +15,4 @@ Keeping only the index of a created account, and reading its address from the ta
 **Cost.** Once runs are that large, a block writes and reads 1/128 of the level, and a proof of a recently changed account reads up to four runs. The files count toward the disk cap.
 Damage in one of them is treated as damage of the ledger. A start still holds one whole level in memory while it checks it.
 
-**Tests.** `TestCreatedAccountsStayWithinTheMemoryFigure` replaces the expected failure. `TestStoredRunsChangeNoCommitAndNoProof` compares two ledgers across restarts and a full disk, and the ledger's model tests now store every run.
+**Tests.** `TestCreatedAccountsStayWithinTheMemoryFigure` replaces the expected failure, and stores every run. `TestBurstOfCreatedAccountsLeavesTheHeapWithTheDefaultLimits` has the real rate and limit, and leaves 3 of 56 bytes per account in the heap. `TestStoredRunsChangeNoCommitAndNoProof` compares two ledgers across restarts and a full disk, and the ledger's model tests now store every run.

@@ -23,5 +23,17 @@ A peer that acknowledges within 100 ms and two of its round trips now counts as 
 On real processes the validator now votes after 8 s, and the archive stays ready. `TestSlowReadersLeaveADistantPeerTheRateOfTheChain` fails without the fix.
 The cost is one more response in transit on a full uplink. It needs Linux, whose kernel reports the round trip.
 
-**What remains.** Slow readers that are about as far away, or pretend so, still share the honest peer's part (`TestKnownIssueDistantSlowReadersStarveADistantPeer`).
-A fix needs other evidence that the uplink is not full, such as the queueing delay to most validators. That was not built.
+## Slow readers at the same distance
+
+Slow readers that are about as far away, or pretend so, still shared the honest peer's part. Their responses leave the window after 400 ms, before they can count as slow.
+Ranking readers by their speed would not help, since an attacker can read just as fast as the honest peer, and one window per round trip is too little for all.
+
+A distant peer that has acknowledged its last response in time, and within those 400 ms, may now get the next one in an extension of three windows. Validators and observers have one each.
+A slow read costs that credit, and only the ordinary window gives it back. So readers that alternate cannot fill the extension either.
+
+**Tests.** `TestDistantSlowReadersLeaveADistantPeerTheRateOfTheChain`, `TestAlternatingReadersLeaveADistantPeerTheRateOfTheChain` and `TestExtensionBoundsTheUnsentBytesOfDistantPeers`. It was not run on real links.
+
+**Cost.** Peers that fake a distance and read in time can keep 1.5 MiB more in transit per group. An unbounded exemption would have let them keep a queue of two such round trips on any uplink.
+
+**What remains.** A peer that needs 400 ms or more to acknowledge a response gets no credit, and only its fair share (`TestKnownIssueSlowReadersStarveAPeerBeyondTheWindowDuration`).
+A longer observation would admit slow readers that fake a longer distance.

@@ -66,6 +66,9 @@ A restarted validator needed direct links to a quorum. That was [fixed later](..
 With at most 2 s between the first six probes, the simulated validator voted after 53 to 64 s instead of 99 to 108 s. In the narrow-link test, 7 of 10 runs then failed:
 six because the validator had joined before the link was widened, and one because it left service after it had served. The earlier join trades service to clients for votes, so the change was not kept.
 
+A second attempt also began the doubling again at the first probe with the lower requirement. Without faults, validators on links of 1.5 to 1.8 Mbit/s had voted after 89 to 115 s, and with the shorter backoff alone most did after 38 to 68 s.
+But the narrow-link test, changed to allow a vote, then left service in 3 of 32 runs, and paused peers interrupted 9 of 16 instead of 2 of 24, because each probe takes much of the allowed lag. It was not kept either.
+
 ## Faster rounds outgrew a link of 20 Mbit/s
 
 At 23 rounds a second, two copies of each proposal are 11.5 Mbit/s, so the probe required 23. In 5 of 12 runs on fast machines, a validator of the testbed's slow group fell behind once and never voted again.
