@@ -44,9 +44,19 @@ func (r *Replica) recordSigners(certificate *chain.Certificate) {
 	}
 }
 
-func (r *Replica) advanceObserver() {
+// findUnfollowedCertificate returns the store's latest certificate, or nil if the node has followed it or has not
+// executed its block. After a loss of the ledger, that block can be beyond a gap.
+func (r *Replica) findUnfollowedCertificate() *chain.Certificate {
 	store := r.config.Store
-	if certificate := store.GetLatestCertificate(); certificate != r.follower.certificate && certificate != nil && certificate.Commit.Height <= store.GetLastCommit().Height {
+	certificate := store.GetLatestCertificate()
+	if certificate == nil || certificate == r.follower.certificate || certificate.Commit.Height > store.GetLastCommit().Height {
+		return nil
+	}
+	return certificate
+}
+
+func (r *Replica) advanceObserver() {
+	if certificate := r.findUnfollowedCertificate(); certificate != nil {
 		r.followCertificate(certificate)
 	}
 	r.fetchHeavierCertificates(observerCertificateInterval, 1)

@@ -241,10 +241,8 @@ func (r *Replica) isFollowingStream() bool {
 
 // followStream reports the blocks that catch-up has executed, and forwards pending entries.
 func (r *Replica) followStream() {
-	store := r.config.Store
-	certificate := store.GetLatestCertificate()
-	if certificate != nil && certificate != r.follower.certificate {
-		r.recordFailure(store.Sync())
+	if certificate := r.findUnfollowedCertificate(); certificate != nil {
+		r.recordFailure(r.config.Store.Sync())
 		r.collectEvidence(certificate.Commit.Height)
 		if r.err != nil {
 			return

@@ -45,13 +45,16 @@ func (s *Store) ListArchiveGaps() chain.HeightRanges {
 	return slices.DeleteFunc(s.ListGaps().Clip(s.getWindowMargin().fetchedHeight, archived.Last+ArchiveMargin), func(gap chain.HeightRange) bool { return gap.First > archived.Last })
 }
 
+func (s *Store) archivesEveryHeight() bool {
+	return s.GetArchiveRange() == chain.HeightRange{First: 1, Last: openEnd}
+}
+
 // pruneOutsideArchive deletes the files up to limit that have no block of the archive's range or of its margins.
 func (s *Store) pruneOutsideArchive(limit chain.Height) error {
-	archived := s.GetArchiveRange()
-	if archived.First == 1 && archived.Last == openEnd {
+	if s.archivesEveryHeight() {
 		return nil
 	}
-	keptHeight := s.getWindowMargin().keptHeight
+	archived, keptHeight := s.GetArchiveRange(), s.getWindowMargin().keptHeight
 	return s.removeSegments(slices.DeleteFunc(slices.Concat(s.coveredSegments, s.unprovenFiles, s.segments), func(file *segment) bool {
 		return !file.isSealed || file.last > limit || file.last >= keptHeight && file.first <= archived.Last+ArchiveMargin
 	})...)

@@ -99,7 +99,7 @@ func (s *Store) pruneBeforeWriting() error { return s.pruneUnloadedFiles(s.isDis
 // pruneUnloadedFiles prunes files that it knows only by their names and sizes.
 func (s *Store) pruneUnloadedFiles(isDiskFull func() (bool, error)) error {
 	names, err := s.config.FS.List(s.config.Directory)
-	if err != nil || s.config.Archive {
+	if err != nil || s.archivesEveryHeight() {
 		return err
 	}
 	var listed, unproven []*segment
@@ -134,6 +134,9 @@ func (s *Store) pruneUnloadedFiles(isDiskFull func() (bool, error)) error {
 	s.setSegments(listed)
 	s.unprovenFiles = unproven
 	defer func() { s.segments, s.coveredSegments, s.unprovenFiles, s.ranges = nil, nil, nil, nil }()
+	if s.config.Archive {
+		return s.pruneFullArchive(limit, isDiskFull)
+	}
 	if isUnderCap, err := s.pruneThrough(limit, s.config.UnopenedIndexBytes); isUnderCap || err != nil {
 		return err
 	}
@@ -147,6 +150,20 @@ func (s *Store) pruneUnloadedFiles(isDiskFull func() (bool, error)) error {
 		return err
 	}
 	return s.pruneSegmentStart(s.segments[0].getName(), s.lastCommit.Height)
+}
+
+// pruneFullArchive is pruneOutsideArchive for unloaded files. It reads the blocks of sealed ones, and only on a full disk.
+func (s *Store) pruneFullArchive(limit chain.Height, isDiskFull func() (bool, error)) error {
+	s.setSegments(slices.DeleteFunc(slices.Clone(s.segments), func(file *segment) bool { return !file.isSealed }))
+	if !slices.ContainsFunc(s.segments, func(file *segment) bool { return !s.OverlapsArchive(chain.HeightRange{First: file.first, Last: file.last}) }) {
+		return nil
+	}
+	if isFull, err := isDiskFull(); !isFull {
+		return err
+	}
+	defer s.windowMargin.Store(nil)
+	s.updateWindowMargin()
+	return s.pruneOutsideArchive(limit)
 }
 
 // pruneSegmentStart deletes the blocks up to limit from the segment file name, on a full disk. It frees their
