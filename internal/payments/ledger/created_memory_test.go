@@ -3,10 +3,13 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
+	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
@@ -52,4 +55,37 @@ func TestBurstOfCreatedAccountsLeavesTheHeapWithTheDefaultLimits(t *testing.T) {
 	if t.Logf("%d bytes per account are in the heap", size); size > documentedSize {
 		t.Errorf("the heap holds %d bytes per account, expected at most %d", size, documentedSize)
 	}
+}
+
+// Each flush writes the recent changes again, and new accounts fill an overlay four times as fast as other transfers.
+func TestKnownIssueWritesPerNewAccountGrowThroughASnapshotInterval(t *testing.T) {
+	const blocksPerPeriod, accountsPerBlock, periodCount = 100, 10, 5
+	l := openLargeLedger(t, 1000, 1024)
+	// As with the defaults at 15,000 new accounts a second, a flush follows about 50 blocks.
+	l.limits.overlayWeight, l.config.IsSynchronous = 50*accountsPerBlock*(2+newAccountWeight), true
+	var writtenBytes [periodCount]int64
+	for number := range periodCount * blocksPerPeriod {
+		blockTime, startBytes := startTime.Add(time.Duration(number)*time.Second), l.GetStats().FlushedBytes
+		transfers := make([]transfer.Transfer, accountsPerBlock)
+		for index := range transfers {
+			serial := number*accountsPerBlock + index
+			transfers[index] = transfer.Transfer{
+				Sender: getNumberedAddress(serial % 1000), Recipient: getNumberedAddress(1000 + serial),
+				Amount: l.config.Network.Parameters.MinimumBalance, ExpiresAt: blockTime.ToSeconds() + 1, MaxFee: 1,
+			}
+		}
+		payload := buildTestPayload(t, l, transfers...)
+		_, _, err := l.Execute(newTimedBlock(l, payload, blockTime, false), payload)
+		testutil.RequireNoError(t, err)
+		writtenBytes[number/blocksPerPeriod] += l.GetStats().FlushedBytes - startBytes
+	}
+	if count := l.GetStats().AccountCount; count < periodCount*blocksPerPeriod*accountsPerBlock {
+		t.Fatalf("the ledger has %d accounts, expected one more for each transfer", count)
+	}
+	testutil.ExpectFailure(t, "the work per new account grows with the recent changes", func() error {
+		if early, late := writtenBytes[1], writtenBytes[periodCount-1]; late > early*3/2 {
+			return fmt.Errorf("%d blocks wrote %d bytes early in the interval and %d later", blocksPerPeriod, early, late)
+		}
+		return nil
+	})
 }
