@@ -16,3 +16,10 @@ Keeping only the index of a created account, and reading its address from the ta
 Damage in one of them is treated as damage of the ledger. A start still holds one whole level in memory while it checks it.
 
 **Tests.** `TestCreatedAccountsStayWithinTheMemoryFigure` replaces the expected failure, and stores every run. `TestBurstOfCreatedAccountsLeavesTheHeapWithTheDefaultLimits` has the real rate and limit, and leaves 3 of 56 bytes per account in the heap. `TestStoredRunsChangeNoCommitAndNoProof` compares two ledgers across restarts and a full disk, and the ledger's model tests now store every run.
+
+## On a fifth of a core
+
+With half a core per validator, the p99 of each 20 s stayed at 0.6 to 1.5 s. Beside three busy processes per core it rose to 11.5 and 8.7 s in two runs, after 80 s, at 211 MiB. Existing recipients kept 0.5 s there.
+The cores are then saturated, and the profile has no single cause. A new account also costs a check of its key, a search of the index and an entry in the state root.
+The flushes grow from 9 to 14% of the time, since each writes the recent changes again (`TestKnownIssueWritesPerNewAccountGrowThroughASnapshotInterval`).
+Rarer flushes would need larger overlays, and so the memory that this fix freed. Writing only changed runs would save under half, because a flush follows about 60 blocks and each block rewrites one of 128. Neither was built.

@@ -15,8 +15,7 @@ Both tests fail without the fixes. At dbfd68c, each seed's trace reaches the sam
 **Cost.** A link that passed a probe only through that error now fails it. A range is still duplicated at most once before its timeout.
 In 11 paired returns of real validators at 900 or 1,400 kbit/s, on a busy machine, the one with the fixes voted later 7 times and earlier twice. That does not settle whether they slow a return.
 
-**What remains.** The repeat, or all later requests, can go to paused peers too (`TestKnownIssuePausedPeersInterruptAFollowerOnANarrowLink`).
-More repeats were not tried, because [duplicates filled the link](../decisions/slow-links.md) before.
+The repeat, or all later requests, could go to paused peers too. That was [fixed later](paused-peer-on-a-narrow-link.md#several-paused-peers).
 
 ## Three further causes
 
