@@ -234,6 +234,9 @@ func (m *Mesh) learnAddress(target *peer, address string, mayBeLocal bool) {
 		}
 		m.reportAddress(target)
 	}
+	if m.isObserver() {
+		m.classifyProcess(target)
+	}
 }
 
 // acceptsAddress reports whether this node may dial an address that the peer has advertised.

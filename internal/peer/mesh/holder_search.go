@@ -13,13 +13,16 @@ import (
 //
 // Such a dial may reach the standby again. It reads the other end's hello before it sends its own, and
 // ends there unless that process would take the slot. So it never replaces a connection by an equal one.
+//
+// An observer knows no leases. The holder keeps its address record the latest of its key, so an observer searches
+// while its connection states another address. A standby may lack old blocks, or any source of new ones.
 
 var errOnlyStandby = errors.New("the address leads to a process without the validator's signing lease")
 
 // ReachesOnlyStandby implements transport.Connections.
 func (m *Mesh) ReachesOnlyStandby(id transport.PeerID) bool {
 	target := m.findPeer(id)
-	return target != nil && target.reachesOnlyStandby()
+	return target != nil && !m.isObserver() && target.reachesOnlyStandby()
 }
 
 func (p *peer) reachesOnlyStandby() bool {
@@ -27,10 +30,15 @@ func (p *peer) reachesOnlyStandby() bool {
 	return link != nil && link.lacksLease.Load()
 }
 
-// classifyProcess follows a change of the connection or the lease of target. The caller holds m.mutex.
+// classifyProcess follows a change of the connection, the lease or the address of target. The caller holds m.mutex.
 func (m *Mesh) classifyProcess(target *peer) {
 	link := target.connection.Load()
-	if link == nil || !target.isValidator || m.isObserver() {
+	if link == nil || !target.isValidator || m.hasUpstreams() {
+		return
+	}
+	if m.isObserver() {
+		latest := m.addressRecords[target.key]
+		link.lacksLease.Store(latest != nil && latest.address == target.address.HostPort && latest.address != link.remoteAddress)
 		return
 	}
 	link.lacksLease.Store(link.remoteIdentity.LacksLease(target.leaseHolder))
@@ -44,7 +52,7 @@ func (m *Mesh) classifyProcess(target *peer) {
 func (m *Mesh) reportAddress(target *peer) {
 	address := target.address.HostPort
 	if target.reachesOnlyStandby() {
-		address = target.holderAddress
+		address = cmp.Or(target.holderAddress, address)
 	}
 	if address != target.reportedAddress && m.config.OnAddress != nil {
 		target.reportedAddress = address
@@ -74,7 +82,7 @@ func (p *peer) selectDialAddress() string {
 func (m *Mesh) checkReplacement(target *peer, identity transport.Identity) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if current := target.connection.Load(); !target.acceptsProcess(identity) || (current != nil && current.remoteIdentity == identity) {
+	if current := target.connection.Load(); (!m.isObserver() && !target.acceptsProcess(identity)) || (current != nil && current.remoteIdentity == identity) {
 		return errOnlyStandby
 	}
 	return nil

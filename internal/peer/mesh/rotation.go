@@ -36,6 +36,10 @@ func (m *Mesh) countObserverDials(now time.Duration) int {
 	if oldest != nil && (now >= m.nextRotation || isEarlyRotationDue || isSlowRotationDue) {
 		m.rotateConnection(now, oldest)
 	}
+	if m.getNetwork().Validators.Len() <= observerConnectionCount && !m.hasUpstreams() {
+		// A search for a holder is the only dial of a connected validator.
+		return observerConnectionCount
+	}
 	return observerConnectionCount - connectedCount - dialCount
 }
 

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/replica"
 )
 
 // observerConnectionCount is the number of connections below which an observer replaces none, as in package mesh.
@@ -76,8 +78,31 @@ func (n *node) acceptsProcess(remote *node) bool {
 	if current == remote || held.connectionID == 0 || held.isStandby {
 		return true
 	}
-	// An observer does not dial a validator to which it is connected.
-	return n.isValidator() && remote.identity.CanDisplace(held.identity, n.leaseHolders[remote.key])
+	if !n.isValidator() {
+		// As in package mesh, an observer moves only to the process with the latest address record.
+		return remote.claimsLease() && !current.claimsLease()
+	}
+	return remote.identity.CanDisplace(held.identity, n.leaseHolders[remote.key])
+}
+
+// claimsLease reports whether the node's process keeps its address record the latest of its key.
+func (n *node) claimsLease() bool {
+	return n.isRunning() && n.isValidator() && (n.identity.HasOverride || !n.identity.LacksLease(n.leaseHolders[n.key]))
+}
+
+// redirectObservers makes the observers that are connected to a standby of the node's key dial its holder.
+func (n *node) redirectObservers() {
+	for _, home := range n.run.sharedKeyNodes {
+		if home.getOriginal() != n.getOriginal() || !home.claimsLease() {
+			continue
+		}
+		for _, observer := range n.run.nodes {
+			if observer.isRunning() && !observer.isValidator() && !observer.hasUpstreams() && observer.knowsKeyOf(home) &&
+				observer.links[home.id].connectionID == 0 && observer.acceptsProcess(home) {
+				n.run.scheduleDial(observer, home)
+			}
+		}
+	}
 }
 
 // installConnection opens the node's end of the connection with id.
@@ -130,6 +155,7 @@ func (e endpoint) SetIdentity(own transport.Identity) {
 func (e endpoint) SetLeaseHolders(holders []transport.Identity) {
 	copy(e.leaseHolders, holders)
 	e.promoteStandbys()
+	e.redirectObservers()
 }
 
 // IsStandbyAt implements transport.Connections.
@@ -197,3 +223,11 @@ func (e endpoint) GetConnectionGeneration(peer transport.PeerID) uint64 {
 func (e endpoint) GetConnectionKey(transport.PeerID) []byte { return e.run.network.ChainID[:] }
 
 var _ transport.Connections = endpoint{}
+
+// isStandbyOfSoleValidator reports whether the node has no source of blocks, since the processes of one key never connect.
+func (n *node) isStandbyOfSoleValidator() bool {
+	validators := n.run.latest.Validators
+	index, found := validators.FindIndex(n.signer.PublicKey)
+	return found && validators.Weights[index] == validators.TotalWeight &&
+		slices.ContainsFunc(n.listHomes(), func(home *node) bool { return home != n && home.isRunning() && home.state == replica.StateVoting })
+}

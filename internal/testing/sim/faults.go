@@ -165,7 +165,8 @@ func (f *activeFault) targetsOnlyBlockedLinks() bool {
 	areAllBlocked := (f.Kind == FaultReset || f.Kind == FaultDelay) && !slices.ContainsFunc(f.targets, (*node).isHonest)
 	f.forEachLink(func(sender, receiver *node) {
 		isBlocked := sender.links[receiver.id].isBlocked || receiver.links[sender.id].isBlocked
-		areAllBlocked = areAllBlocked && (isBlocked || !sender.isRunning() || !receiver.isRunning())
+		// An observer with upstreams has no link to an attacker.
+		areAllBlocked = areAllBlocked && (isBlocked || sender.hasUpstreams() || receiver.hasUpstreams() || !sender.isRunning() || !receiver.isRunning())
 	})
 	return areAllBlocked
 }

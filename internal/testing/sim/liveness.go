@@ -243,7 +243,7 @@ func (r *run) findObstacle() string {
 			return fmt.Sprintf("node %d is stopped", subject.id)
 		}
 		// A node whose own threshold the attackers reach may halt.
-		if subject.isHonest() && (subject.isRunning() || subject.spec.SecondHomeOf == nil) && subject.state != replica.StateHalted {
+		if subject.isHonest() && (subject.isRunning() || subject.spec.SecondHomeOf == nil) && subject.state != replica.StateHalted && !subject.isStandbyOfSoleValidator() {
 			survivors, equivocators = append(survivors, subject), append(equivocators, subject.evidence...)
 		}
 	}
