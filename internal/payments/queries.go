@@ -84,7 +84,7 @@ func (s *Service) LookupTransfer(ctx context.Context, id chain.Hash, threshold c
 	result, current := search.result, s.report.Load()
 	result.Threshold = current.getHeights(api.VerifiesProofs(ctx)).GetThreshold(result.Height)
 	if result.Threshold < threshold {
-		unavailable = cmp.Or(unavailable, current.checkReachable(threshold, api.VerifiesProofs(ctx)))
+		unavailable = cmp.Or(unavailable, current.checkHeightReachable(result.Height, threshold, api.VerifiesProofs(ctx)))
 		if result.Height <= current.lostHeight {
 			return pending, cmp.Or[error](unavailable, errThresholdNotRegained)
 		}

@@ -45,7 +45,8 @@ func (s *Service) WaitForHeightStatus(ctx context.Context, threshold chain.Perce
 	case !current.continuity.AllowsFinalHeight():
 		return api.HeightUnknown, current.checkReadable()
 	case current.getHeights(api.VerifiesProofs(ctx))[threshold] < current.lostHeight:
-		return api.HeightUnknown, cmp.Or[error](current.checkReachable(threshold, api.VerifiesProofs(ctx)), errThresholdNotRegained)
+		// The final height is unknown for the same reason as the first block, which is before any transition.
+		return api.HeightUnknown, cmp.Or[error](current.checkHeightReachable(1, threshold, api.VerifiesProofs(ctx)), errThresholdNotRegained)
 	case !current.hasLastBlock && (current.continuity != replica.ContinuityVerified || current.refusalReason != ""):
 		return api.HeightStale, nil
 	}
@@ -61,7 +62,7 @@ func (s *Service) WaitUntilFinal(ctx context.Context, height chain.Height, thres
 		if current.getHeights(verifiesProofs)[threshold] >= height {
 			return true
 		} else if current.getUnavailableReason() == "" {
-			limitErr = current.checkReachable(threshold, verifiesProofs)
+			limitErr = current.checkHeightReachable(height, threshold, verifiesProofs)
 		}
 		return limitErr != nil
 	})

@@ -42,6 +42,16 @@ func (r *report) checkReachable(threshold chain.Percent, verifiesProofs bool) er
 		membership.ErrThresholdUnreachable, entry.Network.Epoch, entry.Threshold, r.heights[threshold], threshold, r.limits.AnchorEpoch)
 }
 
+// checkHeightReachable is checkReachable for the block at height. A block before the limiting transition may
+// have reached threshold by a certificate that the node has lost, so only another node can serve it.
+func (r *report) checkHeightReachable(height chain.Height, threshold chain.Percent, verifiesProofs bool) error {
+	if entry := r.findLimitingTransition(threshold, verifiesProofs); entry != nil && height <= r.lostHeight && height < entry.Network.FirstHeight {
+		return fmt.Errorf("%w: the node has no proof at %d%% above height %d, and none follows the change to epoch %d; use another node or a lower threshold",
+			errThresholdNotRegained, threshold, r.heights[threshold], entry.Network.Epoch)
+	}
+	return r.checkReachable(threshold, verifiesProofs)
+}
+
 // findLimitingTransition returns the transition about which checkReachable fails, or nil.
 func (r *report) findLimitingTransition(threshold chain.Percent, verifiesProofs bool) *membership.Entry {
 	if verifiesProofs || r.limits == nil {

@@ -1,10 +1,12 @@
 package payments
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
+	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
@@ -37,6 +39,29 @@ func TestEraOfOneSignerDoesNotDecideALimit(t *testing.T) {
 		current.certificates[0].Headers[0].Body = &chain.HeaderBody{Era: falseEra}
 		if err := current.checkReachable(limitedThreshold, false); (err == nil) != (era == 2) {
 			t.Errorf("a certificate of era %d gives %v, expected an error only after era 2", era, err)
+		}
+	}
+}
+
+func TestNodeThatLostDataDoesNotDeclareAnEarlierBlockUnreachable(t *testing.T) {
+	const firstHeight = 20
+	for _, row := range []struct {
+		height, lostHeight chain.Height
+		expected           error
+	}{
+		{firstHeight - 1, 30, errThresholdNotRegained},
+		{firstHeight, 30, membership.ErrThresholdUnreachable},
+		{firstHeight - 1, 0, membership.ErrThresholdUnreachable},
+	} {
+		service, current := new(Service), buildLimitedReport(3)
+		current.limits.Transitions[limitedThreshold].Network.FirstHeight = firstHeight
+		current.continuity, current.lostHeight = replica.ContinuityVerified, row.lostHeight
+		service.report.Store(current)
+		if err := service.WaitUntilFinal(t.Context(), row.height, limitedThreshold); !errors.Is(err, row.expected) {
+			t.Errorf("height %d with lostHeight %d gives %v, expected %v", row.height, row.lostHeight, err, row.expected)
+		}
+		if _, err := service.WaitForHeightStatus(t.Context(), limitedThreshold); row.lostHeight != 0 && !errors.Is(err, errThresholdNotRegained) {
+			t.Errorf("the height status with lostHeight %d has the error %v, expected %v", row.lostHeight, err, errThresholdNotRegained)
 		}
 	}
 }

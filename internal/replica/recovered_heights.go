@@ -102,6 +102,7 @@ func (r *Replica) ReportRecoveredState() error {
 	}
 	if r.err == nil {
 		r.markOwnUnits()
+		r.reportEvidence()
 		r.reportProofs()
 		r.reportFinality()
 	}
@@ -110,7 +111,8 @@ func (r *Replica) ReportRecoveredState() error {
 
 // listFinalityRecords returns the records that follow the era record in a new log.
 func (r *Replica) listFinalityRecords() (records [][]byte) {
-	if r.recovery.hasLostHeights || r.finalHeights[chain.MaxThreshold] < r.recovery.lostHeight {
+	// A transition can keep the heights that clients see below lostHeight, whatever finalHeights has.
+	if r.recovery.hasLostHeights || r.recovery.lostHeight != 0 {
 		records = append(records, r.encodeLostHeights())
 	}
 	for _, proof := range r.proofs.logged {

@@ -65,15 +65,18 @@ func (r *Replica) noteHalt() {
 	}
 }
 
+func (r *Replica) reportEvidence() {
+	for _, evidence := range r.evidence[r.reports.evidenceCount:] {
+		r.blockValidator(evidence.GetValidator())
+		r.config.Listener.OnEvidence(evidence)
+	}
+	r.reports.evidenceCount = len(r.evidence)
+}
+
 // reportChanges tells the listener what has changed and is durable.
 func (r *Replica) reportChanges() {
 	listener := r.config.Listener
-	for _, evidence := range r.evidence[r.reports.evidenceCount:] {
-		r.blockValidator(evidence.GetValidator())
-		listener.OnEvidence(evidence)
-	}
-	r.reports.evidenceCount = len(r.evidence)
-
+	r.reportEvidence()
 	r.noteHalt()
 	r.publishReadBarrier()
 	state, reason := r.reportChainHalt(r.requireKnownRules(r.recoverThresholds(r.requireFreshness(r.refineState(r.evaluateState())))))

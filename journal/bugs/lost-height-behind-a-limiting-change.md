@@ -1,0 +1,19 @@
+# A node that had lost data retracted blocks before a limiting change
+
+**Found by** a review of the responses that `historycheck -scenario validator-changes -seed 31` only noted.
+
+**How it showed.** An archive had reported height 136 at 44%. The change after height 140 was certified at 38%, and the archive then lost its home.
+
+1. Once ready, it refused the earlier blocks with `threshold_unreachable`, although other nodes served them at 44%.
+2. After a further restart it gave `final_height` 12, without `is_stale`.
+
+**Cause.**
+
+1. The refusal did not distinguish the blocks after the change from earlier ones whose certificates the node lacks.
+2. A rewrite of the log dropped the height of the loss once the node had passed it at 66%. That comparison ignored the limits of transitions.
+
+**Fix.** For a block before the change and up to the height of the loss, the node responds with `unavailable`, so clients try another node. The log always keeps that height.
+
+**Cost.** A node whose own threshold a change limits stays in `catching_up` after a loss of data or a late first start, now also across restarts, until it has a later anchor or a lower threshold.
+
+**Tests.** `TestNodeThatLostDataDoesNotDeclareAnEarlierBlockUnreachable`, `TestLostHeightSurvivesARewriteOfTheLogAtTheHighestThreshold`.
