@@ -226,10 +226,24 @@ func (k *Checker) expectNotReported(call *Call, rule string, height uint64, thre
 		return
 	}
 	fault, state := k.describeContext(call, earlier)
-	if strings.HasSuffix(fault, "data-loss") && (threshold != 33 || state != "ready") && rule != "stale-balance" {
+	if strings.HasSuffix(fault, "data-loss") && isExcusedByDataLoss(call, rule, threshold == 33 && state == "ready") {
 		rule = "note-" + rule
 	}
 	k.expect(false, fmt.Sprintf("%s [%s %s]", rule, fault, state), call, "%s, but %s reported height %d at %d%% at %.3fs", description, earlier.call.Method, earlier.height, threshold, earlier.time.Seconds())
+}
+
+// isExcusedByDataLoss reports whether a response that violates rule is still true at a node that has lost data.
+// hasRegained is set if the node is ready, and has therefore regained the threshold of the earlier response.
+func isExcusedByDataLoss(call *Call, rule string, hasRegained bool) bool {
+	switch rule {
+	case "refused-final-transfer:catching_up", "refused-final-transfer:no_quorum":
+		// The reason describes the node, not the transfer.
+		return true
+	case "P3-final-height-falls":
+		return call.Response.IsStale && !hasRegained
+	}
+	// A threshold is a lower bound, and the status unknown permits every result.
+	return (rule == "threshold-falls" || rule == "unreachable-after-the-change" || strings.HasPrefix(rule, "resend-not-final:")) && !hasRegained
 }
 
 func (k *Checker) checkEntry(call *Call, entry *PositionedEntry, hasPath bool) bool {
@@ -356,12 +370,12 @@ func (k *Checker) checkSubmitResult(call *Call, transfer *Transfer, result *Resu
 		return
 	}
 	position, isOrdered := k.positions[id]
-	isPermanent := slices.Contains([]string{"invalid_signature", "invalid_transfer", "invalid_recipient", "fee_too_low"}, result.Reason)
+	isPermanent := slices.Contains([]string{"invalid_signature", "invalid_transfer", "invalid_recipient", "fee_too_low", "threshold_unreachable"}, result.Reason)
 	k.expect(result.Retryable != isPermanent && (result.Status == "refused" || result.Status == "unknown"), "retryable", call, "%s %s has retryable=%t", result.Status, result.Reason, result.Retryable)
 	if isOrdered && result.Reason != "pruned" && !k.hasEvent(call.Node, "stop", call.Start-time.Second, call.End) {
 		rule, threshold := "resend-not-final:"+result.Reason, getThreshold(call)
 		if result.Status == "refused" {
-			rule, threshold = "refused-final-transfer", 1
+			rule, threshold = "refused-final-transfer:"+result.Reason, 1
 		} else if call.Request.TimeoutMs < 300 || !k.holdsBlockLater(call, position.Height) {
 			rule = "note-" + rule
 		}
@@ -377,6 +391,9 @@ func (k *Checker) checkSubmitResult(call *Call, transfer *Transfer, result *Resu
 		}
 	case "invalid_transfer":
 		k.expect(transfer.Amount == 0, "refusal-cause", call, "%s is invalid_transfer with amount %d", id, transfer.Amount)
+	case "threshold_unreachable":
+		// The certificate of a transition has at least the network's threshold.
+		k.expect(len(k.LaterSets) > 0 && getThreshold(call) > 33, "refusal-cause", call, "%s is threshold_unreachable with %d changes of the set", id, len(k.LaterSets))
 	case "fee_too_low":
 		k.expect(transfer.MaxFee < k.Fee, "refusal-cause", call, "%s is fee_too_low with max_fee %d", id, transfer.MaxFee)
 	case "insufficient_funds", "uncovered_limit":
@@ -454,7 +471,12 @@ func (k *Checker) isFirstFetchedLater(call *Call, height uint64) bool {
 		_, err := fmt.Sscan(event.Detail, &first, &last)
 		return event.Action == "backfill" && err == nil && event.Time >= call.Start && first <= height && height <= last
 	})
-	return isFetched && !slices.ContainsFunc(k.Calls, func(earlier *Call) bool {
+	return isFetched && !k.wasListedBefore(call, height)
+}
+
+// wasListedBefore reports whether a response before call shows height to be stored, without a data loss in between.
+func (k *Checker) wasListedBefore(call *Call, height uint64) bool {
+	return slices.ContainsFunc(k.Calls, func(earlier *Call) bool {
 		return earlier.Node == call.Node && earlier.End < call.Start && containsHeight(listStoredRanges(earlier), height) &&
 			!k.hasEvent(call.Node, "data_loss", earlier.Start, call.End)
 	})
@@ -463,10 +485,10 @@ func (k *Checker) isFirstFetchedLater(call *Call, height uint64) bool {
 // checkAbsentBlock checks a response that claims that the node lacks height. An archive fills every gap, and
 // another node the start of a gap, for the proof of the blocks before it.
 func (k *Checker) checkAbsentBlock(call *Call, height uint64, rule string) {
-	if k.Nodes[call.Node].IsArchive {
-		rule = "note-archive-" + rule
-	}
-	k.expect(!k.holdsBlockLater(call, height) || k.isFirstFetchedLater(call, height), rule, call, "height %d is reported as absent, but is stored later: %s", height, call.Response.Message)
+	isTrue := !k.holdsBlockLater(call, height) || k.isFirstFetchedLater(call, height) ||
+		// An archive does not log what it fetches.
+		(k.Nodes[call.Node].IsArchive && !k.wasListedBefore(call, height))
+	k.expect(isTrue, rule, call, "height %d is reported as absent, but is stored later: %s", height, call.Response.Message)
 }
 
 func (k *Checker) checkPruned(call *Call, height uint64) {

@@ -178,3 +178,33 @@ func TestPrunedBlockMayBeStoredLaterOnlyAfterItsFirstFetch(t *testing.T) {
 		}
 	}
 }
+
+func TestDataLossExcusesOnlyTrueResponses(t *testing.T) {
+	submitted := buildPaymentRecord().Calls[0]
+	resend := func(status, reason string) Call {
+		result := Result{ID: submitted.Response.Results[0].ID, Status: status, Reason: reason, Retryable: true}
+		return Call{Method: "Submit", Request: submitted.Request, Response: Response{Results: []Result{result}}}
+	}
+	readBlocks := func(isStale bool) Call {
+		return Call{Method: "ReadBlocks", Request: Request{Range: &BlockRange{Threshold: 50}}, Response: Response{IsStale: isStale}}
+	}
+	for index, test := range []struct {
+		call     Call
+		expected string
+	}{
+		{resend("refused", "catching_up"), ""},
+		{resend("refused", "insufficient_funds"), "refused-final-transfer:insufficient_funds"},
+		{readBlocks(true), ""},
+		{readBlocks(false), "P3-final-height-falls"},
+		{Call{
+			Method: "LookupTransfer", Request: Request{ID: submitted.Response.Results[0].ID, Threshold: 50}, Response: Response{Result: &Result{Status: "unknown"}},
+		}, "P3-final-becomes-pending"},
+	} {
+		record := buildPaymentRecord()
+		test.call.HTTPStatus, test.call.Start, test.call.End = 200, 11*time.Second, 11*time.Second
+		record.Events, record.Calls = append(record.Events, Event{Time: 10 * time.Second, Action: "data_loss"}), append(record.Calls, &test.call)
+		if rule, _, _ := strings.Cut(strings.Join(checkRecord(record).listFailedRules(), ""), " "); rule != test.expected {
+			t.Errorf("row %d violates %q, expected %q", index, rule, test.expected)
+		}
+	}
+}

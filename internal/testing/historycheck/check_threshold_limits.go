@@ -67,9 +67,16 @@ func (k *Checker) checkThresholdRefusal(call *Call, epoch int) {
 		return err == nil && limit < threshold
 	})
 	k.expect(isLimited, "P4-reachable-threshold-refused", call, "no transition to epoch %d is below %d%%: %s", epoch, threshold, call.Response.Message)
-	if position, isOrdered := k.positions[call.Request.ID]; isOrdered && call.Method == "LookupTransfer" {
-		k.expectNotReported(call, "P3-final-becomes-unreachable", position.Height, threshold, call.Response.Message)
-	} else if call.Method == "ReadBlocks" {
-		k.expectNotReported(call, "P3-final-becomes-unreachable", max(call.Request.Range.FromHeight, 1), threshold, call.Response.Message)
+	var height uint64
+	switch call.Method {
+	case "LookupTransfer":
+		height = k.positions[call.Request.ID].Height
+	case "ReadBlocks":
+		height = max(call.Request.Range.FromHeight, 1)
+	}
+	if block := k.blocks[height]; block != nil {
+		// After a loss of data, a node may get a lighter certificate of the transition. That limits no earlier block.
+		rule := map[bool]string{true: "P3-final-becomes-unreachable", false: "unreachable-after-the-change"}[getCommitEpoch(block.Commit) < epoch]
+		k.expectNotReported(call, rule, height, threshold, call.Response.Message)
 	}
 }

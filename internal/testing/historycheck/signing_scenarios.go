@@ -152,7 +152,12 @@ func runRebuildOfMajority(c *Cluster) {
 	time.Sleep(time.Second)
 	_, result := majority[0].finalizeTransfer(0)
 	time.Sleep(2 * time.Second)
-	majority[0].readChain(true)
+	// The record needs every block that a node has reported, so the chain stops before it is read.
+	c.network.setFilter("all links", 100, func(source, target *Node) bool { return source != target })
+	time.Sleep(500 * time.Millisecond)
+	for _, node := range majority {
+		node.readChain(true)
+	}
 	killNodes(majority...)
 	c.network.healLinks()
 	var group sync.WaitGroup
