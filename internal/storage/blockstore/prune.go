@@ -155,7 +155,10 @@ func (s *Store) pruneUnloadedFiles(isDiskFull func() (bool, error)) error {
 // pruneFullArchive is pruneOutsideArchive for unloaded files. It reads the blocks of sealed ones, and only on a full disk.
 func (s *Store) pruneFullArchive(limit chain.Height, isDiskFull func() (bool, error)) error {
 	s.setSegments(slices.DeleteFunc(slices.Clone(s.segments), func(file *segment) bool { return !file.isSealed }))
-	if !slices.ContainsFunc(s.segments, func(file *segment) bool { return !s.OverlapsArchive(chain.HeightRange{First: file.first, Last: file.last}) }) {
+	isOutsideRange := func(file *segment) bool {
+		return !s.OverlapsArchive(chain.HeightRange{First: file.first, Last: file.last})
+	}
+	if !slices.ContainsFunc(s.segments, isOutsideRange) {
 		return nil
 	}
 	if isFull, err := isDiskFull(); !isFull {
