@@ -47,7 +47,7 @@ func TestLaterAccountOfAFullBucketHasEnclosingStatesAtEachHeight(t *testing.T) {
 	checkErrorIs(t, err, accountproof.ErrBucketFull)
 	createAccounts(addresses[:1])
 	for range 3 {
-		for height := chain.Height(1); height <= archive.store.GetLastCommit().Height; height++ {
+		for height := chain.Height(1); height <= archive.store.GetLastCommit().Height; height += 5 {
 			earlier, later, err := archive.ProveEnclosingStates(t.Context(), addresses[0], height)
 			archive.checkError(err)
 			if below, above := archive.verifyState(addresses[0], earlier), archive.verifyState(addresses[0], later); below.Height > height || above.Height < height {

@@ -193,8 +193,8 @@ func TestRebuildOfLateSamplesStartsAtADailySnapshot(t *testing.T) {
 	archive.openArchive()
 	archive.appendBusyBlocks(blocksPerDay)
 	archive.restartWithout(filepath.Join(indexDirectory, sampleDirectory), fmt.Sprintf("%016x-*", blocksPerDay+21))
-	if start := archive.config.Ledger.FindReplayStart(blocksPerDay + 21); start != blocksPerDay+8 {
-		t.Fatalf("the rebuild starts at height %d, expected %d", start, blocksPerDay+8)
+	if plan, _ := archive.planRebuild(archive.ListMissingStates()[0], nil); plan.startHeight != blocksPerDay+8 {
+		t.Fatalf("the rebuild starts at height %d, expected %d", plan.startHeight, blocksPerDay+8)
 	}
 	archive.rebuildStates()
 	archive.requireAllStates()
@@ -250,7 +250,7 @@ func TestRebuildSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 	}
 }
 
-// startRangeArchive returns an archive with all samples, but only the latest states and the blocks from firstHeight on.
+// startRangeArchive returns an archive with all samples, but only the blocks from firstHeight on and the states from the next day on.
 func startRangeArchive(t *testing.T) (archive *durableArchive, firstHeight chain.Height) {
 	archive, firstHeight = newDurableArchive(t), blocksPerDay+10
 	archive.appendBusyBlocks(3 * blocksPerDay)
@@ -262,7 +262,7 @@ func startRangeArchive(t *testing.T) (archive *durableArchive, firstHeight chain
 		records = append(records, record)
 	}
 	archive.heights.First = firstHeight
-	archive.restartWithout(ledgerDirectory, "head-000000000000000000[0-8]?")
+	archive.restartWithout(ledgerDirectory, "head-000000000000000000[0-4]?")
 	archive.restartWithout("/blocks", "*")
 	archive.checkError(archive.store.Prepend(records))
 	return archive, firstHeight
@@ -276,7 +276,21 @@ func TestRangeArchiveServesCopiedSamples(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRangeArchiveLacksTheStatesBeforeItsRestore(t *testing.T) {
+func TestRangeArchiveRebuildsTheSamplesAboveItsFirstState(t *testing.T) {
+	archive, _ := startRangeArchive(t)
+	archive.restartWithout(filepath.Join(indexDirectory, sampleDirectory), "*")
+	// The first state is the snapshot at height 88, which is the base from height 92 on.
+	expected := chain.HeightRange{First: 2*blocksPerDay + 12, Last: 3 * blocksPerDay}
+	if missing := archive.ListMissingStates(); !slices.Equal(missing, chain.HeightRanges{expected}) {
+		t.Fatalf("the states at heights %s are missing, expected %v", missing, expected)
+	}
+	archive.rebuildStates()
+	if _, later, err := archive.FindStateSamples(t.Context(), pooltest.GetAddress(busyAccount), expected.First); err != nil || later.Encoded == nil {
+		t.Errorf("no sample follows height %d, with error %v", expected.First, err)
+	}
+}
+
+func TestKnownIssueRangeArchiveLacksTheSamplesBelowItsFirstState(t *testing.T) {
 	archive, firstHeight := startRangeArchive(t)
 	archive.restartWithout(filepath.Join(indexDirectory, sampleDirectory), "*")
 	if missing := archive.ListMissingStates(); missing.Contains(firstHeight) {

@@ -36,8 +36,8 @@ func (s *Service) ListMissingStates() chain.HeightRanges {
 	archived, first := s.store.GetArchiveRange(), activationHeight+1
 	var missing chain.HeightRanges
 	for _, gap := range s.sampleStore.ListGaps(chain.HeightRange{First: max(first, archived.First), Last: min(s.store.GetLastCommit().Height, archived.Last)}) {
-		if s.config.Ledger.FindReplayStart(gap.First)+1 >= archived.First || s.hasBlocksToRebuild(gap.First) {
-			missing = append(missing, gap)
+		if plan, found := s.planRebuild(gap, s.store.ListGaps().Clip(1, archived.First-1)); found {
+			missing = append(missing, plan.heights)
 		}
 	}
 	firstBlock := chain.HeightRange{First: first, Last: first}
@@ -47,9 +47,27 @@ func (s *Service) ListMissingStates() chain.HeightRanges {
 	return missing
 }
 
-// hasBlocksToRebuild reports whether the store has every block from a stored state up to height.
-func (s *Service) hasBlocksToRebuild(height chain.Height) bool {
-	return len(s.store.ListGaps().Clip(s.config.Ledger.FindReplayStart(height)+1, height)) == 0
+// rebuildPlan rebuilds the states at heights by executing the blocks above startHeight.
+type rebuildPlan struct {
+	startHeight chain.Height
+	heights     chain.HeightRange
+}
+
+// planRebuild returns the plan for the lowest part of gap that needs none of missingBlocks.
+func (s *Service) planRebuild(gap chain.HeightRange, missingBlocks chain.HeightRanges) (plan rebuildPlan, found bool) {
+	for _, start := range s.config.Ledger.ListReplayStarts() {
+		heights := chain.HeightRange{First: max(gap.First, start.FirstSampleHeight), Last: gap.Last}
+		if found && heights.First > plan.heights.First {
+			break
+		}
+		if next, isMissing := missingBlocks.FindNext(start.Height + 1); isMissing {
+			heights.Last = min(heights.Last, next.First-1)
+		}
+		if heights.First <= heights.Last {
+			plan, found = rebuildPlan{start.Height, heights}, true
+		}
+	}
+	return plan, found
 }
 
 // RunStateRebuild executes the stored blocks of ListMissingStates again, in a second ledger, until ctx ends. That restores
@@ -102,20 +120,23 @@ func (r *stateRebuild) rebuildMissingStates(ctx context.Context) error {
 			r.startsAtGenesis = false
 			return r.removeLedger()
 		}
-		index := slices.IndexFunc(missing, func(gap chain.HeightRange) bool { return r.hasBlocksToRebuild(gap.First) })
-		if index < 0 {
+		plan, found := rebuildPlan{}, false
+		for index := 0; index < len(missing) && !found; index++ {
+			plan, found = r.planRebuild(missing[index], r.store.ListGaps())
+		}
+		if !found {
 			return nil
 		}
-		if err := r.rebuildGap(ctx, missing[index]); err != nil {
+		if err := r.executePlan(ctx, plan); err != nil {
 			return err
-		} else if height := missing[index].First; r.ListMissingStates().Contains(height) {
-			return fmt.Errorf("the states at height %d were not stored", height)
+		} else if r.ListMissingStates().Contains(plan.heights.First) {
+			return fmt.Errorf("the states at height %d were not stored", plan.heights.First)
 		}
 	}
 }
 
-func (r *stateRebuild) rebuildGap(ctx context.Context, gap chain.HeightRange) (err error) {
-	starts := chain.HeightRange{First: r.config.Ledger.FindReplayStart(gap.First), Last: gap.First - 1}
+func (r *stateRebuild) executePlan(ctx context.Context, plan rebuildPlan) (err error) {
+	gap, starts := plan.heights, chain.HeightRange{First: plan.startHeight, Last: plan.heights.First - 1}
 	if r.startsAtGenesis && len(r.store.ListGaps().Clip(1, gap.First)) == 0 {
 		starts.First = 0
 	}
@@ -126,9 +147,6 @@ func (r *stateRebuild) rebuildGap(ctx context.Context, gap chain.HeightRange) (e
 			return err
 		}
 		r.config.Logger.Info("rebuilding the archive's past states", "from_height", r.past.GetLastCommit().Height+1, "to_height", gap.Last)
-	}
-	if missingBlocks, found := r.store.ListGaps().FindNext(gap.First); found {
-		gap.Last = min(gap.Last, max(missingBlocks.First-1, gap.First))
 	}
 	for limiter := throttle.New(ctx); r.past.GetLastCommit().Height < gap.Last && err == nil; {
 		if err = r.executeNextBlock(ctx, gap.First); err == nil {

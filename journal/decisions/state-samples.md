@@ -39,9 +39,19 @@ A lost daily snapshot alone starts no rebuild, since the samples bound the cost 
 
 That is 3 GB a day at 3,000 transfers a second, beside the archive's 48 GB. Other nodes only note which accounts are due, with one multiplication per entry.
 
+On real processes, with one validator, one account received 4 million entries and then 12 million more, all in one day. The statement covers 22 s in the middle of the first 4 million, with 1,007 entries among 3,000 transfers a second. Three runs each:
+
+| entries of the day | `statement --out` |
+| --- | --- |
+| 4 million | 0.44, 0.43, 0.47 s; 42 MiB |
+| 16 million | 0.73, 0.49, 0.49 s; 42 MiB |
+
+A history of 605,000 entries took 21 s and 68 MiB. The first 4 million came from 0.5.0, across three changes. The upgraded archive was ready after 13 s, although it was killed once during the rebuild.
+A statement file of 0.5.0 verified with the new client, and a new balance file with 0.5.0.
+
 ## Limits
 
-- An archive whose range starts above height 1 cannot execute the blocks below its first state. It has samples only from its restore on, and is ready without the others. The archive from which it was split keeps its own and still serves them, and their files can be copied.
+- An archive whose range starts above height 1 cannot execute the blocks below its first state. It has samples only from that state on, and is ready without the others. The archive from which it was split keeps its own and still serves them, and their files can be copied.
   Fetching the lower blocks would work, but each new range would then download and execute the whole chain. It is not built.
 - Without samples, which an archive of 0.5.0 never sends, a client holds all entries between two daily states.
 - The first rebuild after an upgrade executes the whole chain, and `/readyz/archive` fails meanwhile.

@@ -24,15 +24,21 @@ func (l *Ledger) GetActivationHeight() (height chain.Height, isKnown bool) {
 	return recent.ActivationHeight, true
 }
 
-// FindReplayStart returns the height of the highest stored state from which a ledger can prove the samples at height, or else 0.
-func (l *Ledger) FindReplayStart(height chain.Height) (start chain.Height) {
+// ReplayStart is a stored state from which a second ledger can execute blocks, and prove the samples from FirstSampleHeight on.
+type ReplayStart struct{ Height, FirstSampleHeight chain.Height }
+
+// ListReplayStarts returns the genesis and the provable states, in ascending order.
+func (l *Ledger) ListReplayStarts() []ReplayStart {
+	starts := []ReplayStart{{0, 1}}
 	for _, state := range l.ListProvableStates() {
 		// A snapshot is the base of proofs only after its delay.
-		if state.Height < height && (state.IsActivation || state.Height+l.getSnapshotDelay() <= height) {
-			start = state.Height
+		delay := l.getSnapshotDelay()
+		if state.IsActivation {
+			delay = 1
 		}
+		starts = append(starts, ReplayStart{state.Height, state.Height + delay})
 	}
-	return start
+	return starts
 }
 
 // OpenPastLedger opens a second ledger in path, whose height is one of heights. Unless path holds such a ledger, it

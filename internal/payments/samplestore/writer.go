@@ -11,6 +11,9 @@ import (
 	"github.com/bulrush-network/bulrush/internal/storage"
 )
 
+// maxFileBlocks is the number of blocks from which a Sync seals a file. It limits the rebuild of one file of a quiet chain.
+const maxFileBlocks = 1 << 20
+
 // Writer adds the samples of one ledger's blocks. It is safe for concurrent use.
 type Writer struct {
 	store *Store
@@ -107,7 +110,7 @@ func (w *Writer) Sync() {
 	defer w.syncMutex.Unlock()
 	s := w.store
 	s.mutex.Lock()
-	if w.active != nil && (w.isClosed || w.active.size >= s.config.MaxFileBytes) {
+	if w.active != nil && (w.isClosed || w.active.size >= s.config.MaxFileBytes || w.active.heights.Last-w.active.heights.First >= maxFileBlocks) {
 		w.finishActiveFile()
 	}
 	files, finishedCount := w.finished, len(w.finished)
