@@ -135,8 +135,15 @@ func (r *Replica) checkSubmission(change *membership.Change) error {
 	context := r.buildChangeContext()
 	// An observer sees only the validators that complete its certificates first.
 	if r.isRunning && !r.core.IsBehind() {
-		for index := range context.Active {
-			context.Active[index] = r.core.GetValidatorView(chain.ValidatorIndex(index)).IsActive
+		isActive, activeWeight := make([]bool, len(context.Active)), chain.Weight(0)
+		for index, weight := range r.validators.Weights {
+			if isActive[index] = r.core.GetValidatorView(chain.ValidatorIndex(index)).IsActive; isActive[index] {
+				activeWeight += weight
+			}
+		}
+		// Rounds advance only with a quorum, so a view without one is from before the rounds that the node has skipped.
+		if r.validators.IsQuorum(activeWeight) {
+			context.Active = isActive
 		}
 	}
 	return r.checkChange(change, context)

@@ -231,3 +231,33 @@ func TestSoleQuorumAwaitsItsPeersForASecondChange(t *testing.T) {
 	scenario.AddChange(Change{Kind: membership.SetWeight, Nodes: []int{0}, Value: 1})
 	requireEpoch(t, runChecked(t, scenario), 2)
 }
+
+// Validator 1 has missed some rounds and jumps ahead, but its last followed proposal is still an old one.
+func TestValidatorThatHasSkippedRoundsTakesAValidChange(t *testing.T) {
+	t.Parallel()
+	submissionCount := 0
+	for seed := range uint64(6) {
+		scenario := newGovernedScenario(4)
+		scenario.Seed, scenario.Parameters.EraRounds, scenario.MinDuration, scenario.StopsAtHeal = seed, 256, 9*time.Second, true
+		scenario.Faults = []Fault{{Kind: FaultDropInbound, Nodes: []int{1}, Start: 5 * time.Second, Duration: time.Second}}
+		scenario.script = func(r *run) {
+			subject := r.nodes[1]
+			subject.extraJobDelay = 5 * time.Millisecond
+			r.repeatUntil(func() bool {
+				core := subject.replica.GetCore()
+				if r.now < 6*time.Second || core.IsBehind() || core.GetValidatorView(0).IsActive || core.GetValidatorView(2).IsActive {
+					return r.now > 8*time.Second
+				}
+				submissionCount++
+				if cause := subject.submitChange(r.buildRemoval(1)); cause != "" {
+					t.Errorf("seed %d: the cause is %q, expected none", seed, cause)
+				}
+				return true
+			})
+		}
+		requireFault(t, runChecked(t, scenario), FaultDropInbound)
+	}
+	if submissionCount == 0 {
+		t.Error("validator 1 never had an outdated view of the activity")
+	}
+}
