@@ -9,7 +9,9 @@ Every record chunk changes in each interval, so all were lost once the peers had
 [rolls forward](../decisions/catch-up.md#a-snapshot-that-outlasts-its-retention) as a running one does. The file is not trusted: each chunk must match the certified manifest in the end.
 If the peers lack the blocks between the snapshots, the attempt discards it.
 
-**Tests.** `TestRestoreOfOneChunkPerProcessFinishes`, `TestPatchesSurviveARestart` and `FuzzProgressFile`. `TestRestoreOfOneChunkPerSnapshotFinishes` now allows that one more file.
+On real processes, the first version still lost the file: a start began with the snapshot that the last checkpoint names, which can be an earlier one. The client now first asks for a certificate of at least its own snapshot.
+
+**Tests.** `TestRestartedRestoreBeginsNoEarlierSnapshotUnlessThePeersLackItsOwn`, `TestRestoreOfOneChunkPerProcessFinishes`, `TestPatchesSurviveARestart` and `FuzzProgressFile`. `TestRestoreOfOneChunkPerSnapshotFinishes` now allows that one more file.
 
 **Cost.** Up to 16 MiB of disk during a restore, which the cap counts.
 

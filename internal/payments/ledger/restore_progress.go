@@ -81,6 +81,15 @@ func (r *restorer) appendProgress(encoded []byte) error {
 	return err
 }
 
+// ReadResumableHeight implements application.Executor. BeginRestore reports a file that cannot be read.
+func (l *Ledger) ReadResumableHeight() chain.Height {
+	encoded, _ := storage.ReadFile(l.store.fileSystem, l.store.getPath(progressFileName))
+	if saved := l.store.decodeProgress(encoded); saved != nil {
+		return saved.manifest.commit.Height
+	}
+	return 0
+}
+
 // closeProgress discards the progress if blocks are missing, since the peers may have pruned them. A failure costs one more attempt.
 func (r *restorer) closeProgress() {
 	if r.progressFile == nil {

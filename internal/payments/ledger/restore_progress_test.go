@@ -77,6 +77,9 @@ func beginPatchedRestore(t testing.TB) (blocks testChain, l, source *Ledger) {
 func TestPatchesSurviveARestart(t *testing.T) {
 	blocks, l, source := beginPatchedRestore(t)
 	l = reopenLedger(t, l)
+	if height, expected := l.ReadResumableHeight(), source.GetLastCommit().SnapshotHeight; height != expected {
+		t.Errorf("the resumable height is %d, expected %d", height, expected)
+	}
 	testutil.RequireNoError(t, beginRestore(t, l, source).Finish())
 	blocks.checkContinuation(t, l)
 }

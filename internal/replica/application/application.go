@@ -94,6 +94,8 @@ type Executor interface {
 	// resumes after a crash, the replacement of the state by that snapshot.
 	// A mismatch wraps chain.ErrInvalid; any other error is fatal.
 	BeginRestore(height chain.Height, root chain.Hash, manifest []byte) (Restorer, error)
+	// ReadResumableHeight returns the height of the snapshot whose restore was interrupted, or 0. A BeginRestore below it loses that progress.
+	ReadResumableHeight() chain.Height
 }
 
 // Restorer receives the chunks of one snapshot in any order.

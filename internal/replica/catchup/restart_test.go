@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -64,4 +65,34 @@ func TestStartChecksNoSignatureOfAnInterruptedCatchUp(t *testing.T) {
 		t.Errorf("the start adopted the commits of %d of %d blocks, expected %d of %d",
 			counter.adoptedCount, counter.executedCount, provenHeight, provenHeight+uncertifiedCount)
 	}
+}
+
+// resumingExecutor has an interrupted restore, and records the first snapshot that the client begins.
+type resumingExecutor struct {
+	application.Executor
+	resumableHeight, firstHeight chain.Height
+}
+
+func (e *resumingExecutor) ReadResumableHeight() chain.Height { return e.resumableHeight }
+
+func (e *resumingExecutor) BeginRestore(height chain.Height, root chain.Hash, manifest []byte) (application.Restorer, error) {
+	e.firstHeight = cmp.Or(e.firstHeight, height)
+	return e.Executor.BeginRestore(height, root, manifest)
+}
+
+// The last checkpoint, at height 110, names the snapshot at 96. The latest certificate names that at 112.
+func TestRestartedRestoreBeginsNoEarlierSnapshotUnlessThePeersLackItsOwn(t *testing.T) {
+	built := blockstoretest.NewChain(t, 4, 115, 1)
+	source := openNode(t, blockstoretest.Node{Chain: built}, 115)
+	for resumableHeight, expectedHeight := range map[chain.Height]chain.Height{0: 96, 112: 112} {
+		f := newFixture(t, openNode(t, blockstoretest.Node{Chain: built}, 0), source, 1)
+		resuming := &resumingExecutor{Executor: f.node.GetExecutor(), resumableHeight: resumableHeight}
+		f.client.config.Executor = resuming
+		if f.requireCaughtUp(time.Minute); resuming.firstHeight != expectedHeight {
+			t.Errorf("with resumableHeight %d, the first snapshot has height %d, expected %d", resumableHeight, resuming.firstHeight, expectedHeight)
+		}
+	}
+	f := newFixture(t, openNode(t, blockstoretest.Node{Chain: built}, 0), source, 1)
+	f.client.config.Executor = &resumingExecutor{Executor: f.node.GetExecutor(), resumableHeight: 128}
+	f.requireCaughtUp(time.Minute)
 }

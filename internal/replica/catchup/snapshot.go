@@ -31,6 +31,8 @@ type snapshotState struct {
 	snapshot *chain.Commit
 	// requestedSnapshot is the commit for the last manifest request.
 	requestedSnapshot chain.Commit
+	// resumableHeight is that of a restore that an earlier process has begun, or 0.
+	resumableHeight chain.Height
 	// restorer is nil until the manifest has arrived.
 	restorer             application.Restorer
 	missingChunks        []int
@@ -65,7 +67,10 @@ func (c *Client) advanceSnapshot() error {
 		c.clearQueue()
 		c.clearCurrency()
 		c.clearRefusals()
-		c.snapshot = new(c.latestSnapshot)
+		// After an abandoned attempt, the peers may have lost that snapshot.
+		if c.snapshot = new(c.latestSnapshot); c.abandonCount == 0 {
+			c.resumableHeight = c.config.Executor.ReadResumableHeight()
+		}
 		if c.DescribeObstacle() == "" {
 			c.config.Logger.Info("restoring a snapshot", "height", c.snapshot.SnapshotHeight)
 		}
@@ -101,6 +106,9 @@ func (c *Client) advanceSnapshot() error {
 		distance := c.config.Network.Parameters.SnapshotInterval << min(c.abandonCount, maxRetryShift)
 		c.snapshotState, c.deadline = snapshotState{retryHeight: height + distance, abandonCount: c.abandonCount + 1}, c.now
 	case c.isPending(queryManifest) || c.isPending(queryBackfill):
+	case c.restorer == nil && height < c.resumableHeight:
+		// A checkpoint can name an earlier snapshot. No snapshot has this height, so a peer responds with its latest certificate.
+		c.addRequest(request{query: queryManifest, height: c.resumableHeight - 1}, 0)
 	case c.restorer == nil || (blockCount == 0 && c.canRollForward()):
 		// The chunks in transit are of use only before the change.
 		c.cancelUnsentRequests()
@@ -187,7 +195,7 @@ func (c *Client) updateMissingChunks() {
 }
 
 func (c *Client) handleManifest(received *response) (err error) {
-	if len(received.content) == 0 {
+	if len(received.content) == 0 || received.height != c.requestedSnapshot.SnapshotHeight {
 		return errUnavailable
 	}
 	restorer, commit := c.restorer, c.requestedSnapshot

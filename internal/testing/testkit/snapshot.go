@@ -137,6 +137,9 @@ func (a *Application) BeginRestore(height chain.Height, root chain.Hash, manifes
 	return &restorer{app: a, manifest: bytes.Clone(manifest), chunks: make([][]byte, len(manifest)/sha256.Size)}, nil
 }
 
+// ReadResumableHeight implements application.Executor. This application keeps no chunk across a restart.
+func (a *Application) ReadResumableHeight() chain.Height { return 0 }
+
 type restorer struct {
 	app      *Application
 	manifest []byte
