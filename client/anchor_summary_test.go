@@ -53,6 +53,7 @@ func buildAnchoredChain(t *testing.T) *anchoredChain {
 		built.ApplyActions(t, membership.Action{Kind: membership.SetParameter, Name: "transfer_fee", Value: uint64(10 + period)})
 		latest, err := startAnchoredClient(t, Anchor{}, built.Chain).FetchLatestEpoch(t.Context())
 		expectNoError(t, err)
+		latest.Anchor.SummaryHash = latest.SummaryHash
 		expectNoError(t, built.anchors[period].UnmarshalText([]byte(latest.Anchor.String())))
 		time.Sleep(time.Second)
 		built.AdvanceTime(0)
@@ -122,6 +123,27 @@ func TestAnchorSparesTheEarlierTransitions(t *testing.T) {
 		// The second anchor does not vouch for the keys of the summary.
 		if _, _, err := VerifyProofFile(ledger.fetchProofFile(t, client, 1), ledger.parseAnchoredNetwork(t, ledger.anchors[2]), 0); !errors.Is(err, ErrInvalid) {
 			t.Errorf("a file of a block before the verifier's anchor gives %v, expected ErrInvalid", err)
+		}
+	})
+}
+
+func TestFileOfEitherKindOfAnchorVerifiesAfterTheTrustPeriod(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		ledger := buildAnchoredChain(t)
+		latest, err := startAnchoredClient(t, Anchor{}, ledger.Chain).FetchLatestEpoch(t.Context())
+		expectNoError(t, err)
+		files := map[Anchor][]byte{
+			{}:                ledger.fetchProofFile(t, startAnchoredClient(t, latest.Anchor, ledger.Chain), 2),
+			ledger.anchors[2]: ledger.fetchProofFile(t, startAnchoredClient(t, ledger.anchors[2], ledger.Chain), 2),
+		}
+		time.Sleep(afterTrustPeriod)
+		for anchor, contents := range files {
+			if _, _, err := VerifyProofFile(contents, ledger.parseAnchoredNetwork(t, anchor), 0); err != nil {
+				t.Errorf("the file for the anchor %q gives %v", anchor, err)
+			}
+		}
+		if _, _, err := VerifyProofFile(files[Anchor{}], ledger.parseAnchoredNetwork(t, latest.Anchor), 0); !errors.Is(err, ErrAnchorExpired) {
+			t.Errorf("an expired anchor without a summary hash gives %v, expected ErrAnchorExpired", err)
 		}
 	})
 }

@@ -40,7 +40,7 @@ type Anchor struct {
 	// ConfirmedAt is a time at which the epoch was current. The trust period begins then.
 	ConfirmedAt time.Time
 	// SummaryHash is optional, and covers the epoch's validators and parameters. With it, the client needs the earlier transitions
-	// only for earlier blocks. A proof file of a later block then omits them, so its verifier needs such an anchor too.
+	// only for earlier blocks. A proof file of a later block then omits them, so its verifier needs such an anchor too, which may have expired.
 	SummaryHash Hash
 }
 
@@ -74,6 +74,8 @@ func (a *Anchor) UnmarshalText(text []byte) error {
 type EpochInfo struct {
 	// Anchor lets another client begin at this epoch.
 	Anchor Anchor
+	// SummaryHash is the value for the optional Anchor.SummaryHash. Anchor omits it, so that its proof files verify from the genesis.
+	SummaryHash Hash
 	// Validators sign the epoch's certificates.
 	Validators *ValidatorSet
 	// Parameters apply to its blocks.
@@ -154,7 +156,7 @@ func (c *Client) FetchLatestEpoch(ctx context.Context) (*EpochInfo, error) {
 	history, network := c.epochs.history, c.getLatestNetwork()
 	anchor, firstEpoch := history.BuildAnchor(network), history.GetFirstEntry().Network.Epoch+1
 	return &EpochInfo{
-		Anchor: Anchor{anchor.Epoch, anchor.Hash, time.Now(), anchor.SummaryHash}, Validators: exportValidatorSet(network.Validators), Parameters: Parameters(network.Parameters),
+		Anchor: Anchor{anchor.Epoch, anchor.Hash, time.Now(), Hash{}}, SummaryHash: anchor.SummaryHash, Validators: exportValidatorSet(network.Validators), Parameters: Parameters(network.Parameters),
 		IsHalted: network.IsHalted, MaxThreshold: history.GetThresholdLimit(network.Epoch), Transitions: history.EncodeTransitions(firstEpoch, math.MaxInt), FirstEpoch: firstEpoch,
 	}, nil
 }

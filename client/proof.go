@@ -171,7 +171,8 @@ func verifyFile[Decoded, Verified any](
 ) (*Verified, error) {
 	threshold, thresholdErr := resolveThreshold(threshold)
 	trusted, err := importNetwork(network)
-	if err == nil && network.Anchor.isExplicit() {
+	// A file that starts at an anchor has no other root of trust, so that anchor counts at any age, as the genesis does.
+	if err == nil && network.Anchor.isExplicit() && network.Anchor.SummaryHash == (Hash{}) {
 		err = trusted.CheckTrustPeriod(types.NewTimestamp(network.Anchor.ConfirmedAt), types.NewTimestamp(time.Now()))
 	}
 	if err := errors.Join(thresholdErr, err); err != nil {

@@ -243,6 +243,7 @@ type governanceOutput struct {
 	Parameters          client.Parameters     `json:"parameters"`
 	MaxThresholdPercent client.Percent        `json:"max_threshold_percent"`
 	Anchor              client.Anchor         `json:"anchor"`
+	SummaryHash         chain.Hash            `json:"summary_hash"`
 	Changes             []changeOutput        `json:"changes"`
 }
 
@@ -254,7 +255,7 @@ func newListChangesCommand() *cobra.Command {
 		return current.runWithChain(func(_ context.Context, governed *governedChain) error {
 			state, latest, text := governed.getState(), governed.latest, ""
 			output := governanceOutput{
-				state.Network.Epoch, latest.IsHalted, state.Governance, state.NextSequence, latest.Parameters, latest.MaxThreshold, latest.Anchor, []changeOutput{},
+				state.Network.Epoch, latest.IsHalted, state.Governance, state.NextSequence, latest.Parameters, latest.MaxThreshold, latest.Anchor, latest.SummaryHash, []changeOutput{},
 			}
 			for _, entry := range governed.history.ListEntries() {
 				for _, change := range entry.State.Changes {
@@ -265,7 +266,7 @@ func newListChangesCommand() *cobra.Command {
 			return current.printOutput(output, "%s%s", text, formatTable([]string{
 				fmt.Sprintf("epoch\t%d", output.Epoch), fmt.Sprintf("halted\t%t", output.IsHalted), "governance\t" + state.Governance.Describe(),
 				fmt.Sprintf("next sequence\t%d", output.NextSequence), fmt.Sprintf("highest threshold\t%d%%", output.MaxThresholdPercent),
-				fmt.Sprintf("anchor\t%s", output.Anchor),
+				fmt.Sprintf("summary hash\t%s", output.SummaryHash), fmt.Sprintf("anchor\t%s", output.Anchor),
 			}))
 		})
 	}

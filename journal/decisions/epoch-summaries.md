@@ -17,6 +17,7 @@ Only the last was built. The others fail by argument.
 
 ## Choices
 
+- The field is optional, and `governance list` prints it apart. At first the printed anchor had it, and [its files could not be kept](../bugs/anchored-file-outlived-its-anchor.md).
 - The summary is the step from the genesis to the epoch, so it needs no second codec.
 - A client that meets an earlier block fetches all transitions, and checks them as before. The summary of an earlier epoch would not do: the anchor does not cover the keys that were replaced since.
 - A search by time first compares with the anchor's first block. Its bisection would otherwise always begin in an early epoch.

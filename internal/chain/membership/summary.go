@@ -67,7 +67,7 @@ func (h *History) AddSummarizedEpochs(summary []byte, encoded [][]byte) error {
 		}
 	}
 	if network.Epoch == 0 || h.BuildAnchor(network) != h.anchor {
-		return fmt.Errorf("%w: it needs an anchor with four fields, of epoch %d or a later one up to the proof's, but the anchor is of epoch %d",
+		return fmt.Errorf("%w: it needs an anchor with its summary hash, of epoch %d or a later one up to the proof's, but the anchor is of epoch %d",
 			ErrSummaryMismatch, firstEpoch, h.anchor.Epoch)
 	}
 	network.Previous = h.genesis // The anchor does not vouch for the epochs before it.

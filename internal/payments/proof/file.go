@@ -154,7 +154,7 @@ func encodeFile(file any) ([]byte, error) { return finishFile(json.MarshalIndent
 
 func finishFile(contents []byte, err error) ([]byte, error) {
 	if len(contents) >= MaxFileSize {
-		return nil, fmt.Errorf("the proof has %d bytes, and a proof file holds at most %d; with a later anchor, it omits the earlier transitions", len(contents), MaxFileSize)
+		return nil, fmt.Errorf("the proof has %d bytes, and a proof file holds at most %d; with a later anchor and its summary hash, it omits the earlier transitions", len(contents), MaxFileSize)
 	}
 	return append(contents, '\n'), err
 }
