@@ -110,15 +110,13 @@ func (c *checker) mayAbstain(node *nodeRecord, deadline time.Duration) bool {
 	return len(serving) == 0 || serving[len(serving)-1].Era <= serving[0].Era+abstainedEraCount
 }
 
-// checkEvidence requires on every honest node exactly one record per equivocator and no other.
+// checkEvidence requires on every honest node exactly one record per key of an equivocator and no other.
 func (c *checker) checkEvidence() {
 	isEquivocator := make([]bool, len(c.Plan.ListValidators()))
 	countsByNode := map[int][]int{}
 	for _, node := range c.nodes {
-		// The runner has seen the ban before each reinstatement, which removes the evidence.
 		// The sender of a layered bomb signs one unit of its own; the forks are those of its accomplices.
-		if node.attack != nil && node.attack.ForksSent > 0 && !node.IsArchive() && !slices.Contains(node.Group.Behaviors, "layered_bomb") &&
-			c.Plan.CountReinstatements(node.Group) == 0 {
+		if node.attack != nil && node.attack.ForksSent > 0 && !node.IsArchive() && !slices.Contains(node.Group.Behaviors, "layered_bomb") {
 			isEquivocator[node.Index] = true
 		}
 		if !node.isHonest() || node.summary == nil || node.summary.Error != "" {
@@ -143,10 +141,16 @@ func (c *checker) checkEvidence() {
 			continue
 		}
 		c.report.EquivocatorCount++
+		// The runner has seen a ban before each reinstatement, and the last key does not attack.
+		retiredKeyCount := c.Plan.CountReinstatements(c.nodes[validator].Group)
+		expected := max(1, retiredKeyCount)
 		for _, node := range c.nodes {
-			if counts, exists := countsByNode[node.Index]; exists && counts[validator] != 1 {
-				c.addViolation("P5", "wrong_evidence_count", "%s holds %d evidence records against %s, expected 1", node.Name, counts[validator], c.nodes[validator].Name)
+			counts, exists := countsByNode[node.Index]
+			// No peer sends the evidence against a retired key to a node that has lost it.
+			if !exists || counts[validator] == expected || (counts[validator] < retiredKeyCount && c.hasLostData(&node, 0, scenario.Never)) {
+				continue
 			}
+			c.addViolation("P5", "wrong_evidence_count", "%s holds %d evidence records against %s, expected %d", node.Name, counts[validator], c.nodes[validator].Name, expected)
 		}
 	}
 }
