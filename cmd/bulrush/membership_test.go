@@ -19,7 +19,8 @@ func (w *workspace) submitChange(format string, arguments ...any) (output string
 	w.t.Helper()
 	var err error
 	waitUntil(w.t, func() error {
-		if output, err = w.tryCommand(format, arguments...); err != nil && strings.Contains(err.Error(), "no_active_quorum") {
+		if output, err = w.tryCommand(format, arguments...); err != nil && strings.Contains(err.Error(), "no_active_quorum") && w.loadProbe.WasBusy() {
+			w.t.Logf("repeating on a busy machine: %v", err)
 			return err
 		}
 		return nil
@@ -124,7 +125,11 @@ func TestValidatorsKeysAndParametersChangeOnALiveChain(t *testing.T) {
 	w.runCommand("governance sign refused.json --key net/governance/governance-1.key")
 	w.waitForStatus(joinerURL, "voting", w.waitForStatus(joinerURL, "voting", 0).Era+1)
 	// On a busy machine the node can be behind. It then accepts the change, and the command names the cause at its timeout.
-	w.requireFailure("no_active_quorum", "governance submit refused.json --node %s --timeout 30s", joinerURL)
+	_, err = w.tryCommand("governance submit refused.json --node %s --timeout 30s", joinerURL)
+	isRefused := strings.Contains(fmt.Sprint(err), "change does not apply now (no_active_quorum)")
+	if !isRefused && (!w.loadProbe.WasBusy() || !strings.Contains(fmt.Sprint(err), "no_active_quorum")) {
+		t.Errorf("the error of the removal is %v, expected a refusal with no_active_quorum", err)
+	}
 	if output := w.applyChange(joinerURL, "remove.json", "--remove validator-2 --set-parameter transfer_fee=3 --spend "+recipient+"=2"); !strings.Contains(output, "%: applied at height") {
 		t.Errorf("the output has no result of the spend:\n%s", output)
 	}

@@ -62,6 +62,25 @@ func TestFewInboundPortsDoNotInterruptFinality(t *testing.T) {
 	}
 }
 
+// requireShortInterruptions limits the total time from start to end for which subject does not report that it votes.
+func requireShortInterruptions(t *testing.T, subject *node, start, end time.Duration) {
+	// The validators of a line take about 2 s for the era changes of that period.
+	const maxDuration = 3 * time.Second
+	var duration, sampledAt time.Duration
+	r := subject.run
+	r.runWhen(func() bool {
+		if r.now > start && subject.state != replica.StateVoting {
+			duration += r.now - sampledAt
+		}
+		sampledAt = r.now
+		return r.now >= end
+	}, func() {
+		if duration > maxDuration {
+			t.Errorf("validator %d was out of service for %s of %s, expected at most %s", subject.id, duration, end-start, maxDuration)
+		}
+	})
+}
+
 // No validator has direct links to a quorum. Each one gets an entry, which must be final long before the heal.
 func TestEntriesBecomeFinalOverSparseLinks(t *testing.T) {
 	t.Parallel()
@@ -80,6 +99,7 @@ func TestEntriesBecomeFinalOverSparseLinks(t *testing.T) {
 					r.cutLinksFor(checkTime, func(first, second int) bool { return !isLinked(first, second) })
 				})
 				for _, subject := range r.nodes {
+					requireShortInterruptions(t, subject, submitTime, checkTime)
 					entry := fmt.Sprint("entry of ", subject.id)
 					// A validator that receives a checkpoint is catching up until it has fetched the first units of the next era.
 					r.runWhen(func() bool { return r.now >= submitTime && subject.state != replica.StateCatchingUp }, func() {
