@@ -14,6 +14,9 @@ Connecting to a quorum then took 4 to 6 s, the remaining peers 2 s, and the firs
 
 A start now logs the duration of each step.
 
+**Result.** In one run with a real loss, the first result came after 12.9 s, against a target of 12. The median validator opened its stores in 3.2 s, had a quorum after 8.9 s and resumed after 10.9 s.
+In `burst-wide` with 8 million accounts, 14 starts of crashed validators took 0.7 to 4.1 s. One had taken 27 s in a run without these changes.
+
 **Cost.** A flush writes the changed levels of the recent changes again, which is why the limit follows their size. `BenchmarkExecution` with five ledgers, one run each on a busy machine:
 
 | accounts, and transfers per block | CPU µs per transfer, before and after | written bytes per transfer |
@@ -25,7 +28,7 @@ A start now logs the duration of each step.
 
 The heap is up to 16 MiB smaller. An early flush never shortens the pacing of a snapshot, so a start within that time still replays more.
 
-**What remains.** With 8 million accounts and an empty page cache, a start took 0.75 s of a core, and 4 to 5.6 s beside four busy processes. Reading the accounts into the page cache is 42% of that, and the filter of the index 14%.
-The connections cost what [they did](../decisions/start-up.md). The wait for the remaining peers guards against disk images, and the last third of the handshakes fills it.
+**What remains.** A start with 1 million accounts takes 0.4 s of a core: a third for the replay, and 8 to 15% each for the ledger's state, the preload, the index and the log. With 8 million accounts and an empty page cache, a start took 0.75 s of a core, and 4 to 5.6 s beside four busy processes. Reading the accounts into the page cache is 42% of that, and the filter of the index 14%.
+The connections cost what [they did](../decisions/start-up.md). The wait for the remaining peers guards against disk images, and the last third of the handshakes fills it (`TestKnownIssueResumptionAfterAPowerLossWaitsForTheLastPeer`).
 
 **Partitions** needed no change. In a valid full-size run with real partitions, the first result came within 1 s of each heal.
