@@ -25,7 +25,7 @@ const (
 	safeDatagramMargin = 1.0 / 6
 	marginPerLossRate  = 2
 	// Without a load, few datagrams measure that rate and TCP costs little, so a timeout requires safeDatagramMargin for safeMarginDuration.
-	safeMarginDuration = datagramPause << maxPauseDoublingCount
+	safeMarginDuration = 2 * time.Minute
 	// Until the end of round lastUninformedRound, a validator may hold no bundle of its era, and so cannot compute the margin.
 	lastUninformedRound = 2
 )

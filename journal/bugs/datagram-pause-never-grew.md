@@ -37,12 +37,15 @@ Under a tenth of the datagrams continued. In the simulator they came from valida
 **Second fix.** Two rules apply while the margin is below a sixth, where the last release always used TCP:
 
 - The margin must be twice the loss rate, which a node measures from the gaps in the sequences of the datagrams that it receives. The rate expires 30 s after the last gap.
-- Without a load, any timeout selects TCP for 12.8 s. All validators see it, so they also try again together. A gap shows only at the pair's next datagram, which takes too many rounds of small blocks.
+- Without a load, any timeout selects TCP for 2 minutes. All validators see it, so they also try again together. A gap shows only at the pair's next datagram, which takes too many rounds of small blocks.
 
 | simulated rounds of that network | no loss | 10% loss: TCP alone | the first fix | and the loss rate | and the timeout |
 | --- | ---: | ---: | ---: | ---: | ---: |
-| 500 transfers/s, 30 s | 620 | 621 | 538 | 547 | 601 |
+| 500 transfers/s, 30 s | 620 | 621 | 538 | 547 | 614 |
 | 14,000 transfers/s, 20 s | 247 | 194 | 86 | 170 | not measured alone |
+
+With real processes on four saturated cores, blocks per 15 s of loss were 110 to 128 with a limit of 12.8 s, whose trials cost more than in the simulator. With 2 minutes they were 132, 148 and 158,
+and 158 without loss. The last release had 136 to 187 in three runs.
 
 The rate of missing shards would show a loss sooner, but withholding relays raise it too. A timeout under a load cannot select TCP, because bad leaders would then take a fifth of the capacity.
 

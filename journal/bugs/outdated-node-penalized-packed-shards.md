@@ -10,3 +10,6 @@ It drops the era's other messages unread, but decodes a shard before it looks at
 **Test.** `TestShardsHaveNoPackedGroupsInTheEraOfTheActivation`.
 
 **Cost.** The shards of one era have up to a sixth more bytes.
+
+**Real processes.** Two nodes of 0.5.0 among 16 each logged 20 such penalties before, and none after. Each still disconnects every peer once for 1 s, when that returns a checkpoint of version 3.
+That is how 0.5.0 detects later rules, so it cannot be avoided.

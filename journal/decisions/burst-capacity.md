@@ -71,3 +71,12 @@ The [manual](../../docs/performance.md) has the alternating runs.
 - **Packets.** One costs a machine about 200 µs in the tunnel, so fewer bytes gain nothing, and smaller shards lose.
 - **Era changes** take 8 to 15% of a saturated network's time. They and failed turns make most of the slowest 1% in `burst` and `fork-bomb`. A perfect choice of entry nodes would gain only 9%.
 - **Memory.** Five ledgers of 8 million accounts fit in 4 GiB by a few percent, and validators peak at 240 to 253 of their 256 MiB.
+
+## Slow leaders, compared again
+
+The attackers of `slow-leaders-worst` at 66 simulated validators show no difference from ec101492. These are the p99 in ms, by seed. The full-size scenario was not run again.
+
+| transfers/s | ec101492 | now |
+| --- | --- | --- |
+| 3,000 | 555, 460, 480, 405, 415, 480 | 525, 480, 435, 410, 420, 405 |
+| 12,000 | 1,230, 915, 2,085, 1,505, 1,010 | 870, 905, 2,380, 1,590, 740 |

@@ -16,8 +16,8 @@ func TestSustainedDatagramLossCostsFewRounds(t *testing.T) {
 	lossFreeCount, _ := countRoundsWithDatagramLoss(t, transferRate, duration, 0)
 	lossyCount, lostCount := countRoundsWithDatagramLoss(t, transferRate, duration, lossPercent)
 	t.Logf("%d rounds with %d lost datagrams, and %d without loss", lossyCount, lostCount, lossFreeCount)
-	if lostCount < 20 || 100*lossyCount < minRoundPercent*lossFreeCount {
-		t.Errorf("expected at least 20 lost datagrams and %d%% of the rounds without loss", minRoundPercent)
+	if lostCount < 10 || 100*lossyCount < minRoundPercent*lossFreeCount {
+		t.Errorf("expected at least 10 lost datagrams and %d%% of the rounds without loss", minRoundPercent)
 	}
 }
 
