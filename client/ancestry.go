@@ -53,6 +53,12 @@ func (c *Client) requiresLinks(height Height) bool {
 	return height+c.ancestry.linkDistance >= c.findTrustedHeight()
 }
 
+// decideLinks is requiresLinks for a whole read. Without the epochs before the anchor's, that would hold for every height.
+func (c *Client) decideLinks(ctx context.Context, height Height) (requiresLinks bool, _ error) {
+	err := c.fetchEarlierEpochs(ctx, nil, max(height, 1))
+	return c.requiresLinks(height), err
+}
+
 // findLinkBoundary returns the lowest height for which requiresLinks holds, or 0 if it holds for all.
 func (c *Client) findLinkBoundary() Height {
 	return max(c.findTrustedHeight(), c.ancestry.linkDistance) - c.ancestry.linkDistance

@@ -97,7 +97,10 @@ func (c *Client) proveCutoffs(ctx context.Context, balance *proof.Balance) (_ *B
 		return nil, fmt.Errorf("the account has %d entries from height %d to %d, expected at most %d; shorten the period, or list its history",
 			count, earlier.Height+1, later.Height, proof.MaxStatementLength)
 	}
-	requiresLinks := c.requiresLinks(cmp.Or(balance.Opening, &balance.Closing).Height)
+	var requiresLinks bool
+	if err == nil {
+		requiresLinks, err = c.decideLinks(ctx, cmp.Or(balance.Opening, &balance.Closing).Height)
+	}
 	if err == nil && requiresLinks {
 		err = c.linkState(ctx, &earlier, func() {})
 	}

@@ -136,8 +136,11 @@ func (r *historyReader) visitRange(ctx context.Context, end *accountproof.Accoun
 			return fmt.Errorf("wait until block %d is final: %w", r.To, err)
 		}
 	}
-	r.requiresLinks = r.client.requiresLinks(r.From)
-	start, err := r.advanceToCountedState(ctx)
+	var start accountproof.Account
+	var err error
+	if r.requiresLinks, err = r.client.decideLinks(ctx, r.From); err == nil {
+		start, err = r.advanceToCountedState(ctx)
+	}
 	if err == nil && r.From <= r.To && end == nil {
 		var later provedState
 		_, later, err = r.client.findNearestStates(ctx, r.Address, r.To, false)
