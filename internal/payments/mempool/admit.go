@@ -216,6 +216,8 @@ func (a *admission) decideTransfer(index int) (Verdict, api.Reason) {
 		held = *owner
 	}
 	switch {
+	case !pool.shares.permitsTransfer(&offered.Sender, held.entryCount, pool.shares.freeCount):
+		return VerdictRefused, api.ReasonOverloaded
 	case a.accounts != nil:
 	case a.hasSpace(held.entryCount):
 		return verdictUndecided, ""

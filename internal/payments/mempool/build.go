@@ -59,6 +59,8 @@ type senderFunds struct {
 	spendable uint64
 	// selected is added, plus the selection that awaits its signature check.
 	added, selected reservation
+	// addedCount and selectedCount are the numbers of their transfers, and unexecutedCount that of the sender's entries in the unexecuted blocks.
+	addedCount, selectedCount, unexecutedCount int
 	// passIndex is the pass that first read the sender.
 	passIndex int
 }
@@ -209,6 +211,7 @@ func (a *blockAssembly) resolveSenders(candidates []*candidate) []*senderFunds {
 		// An overdraft takes everything, since an incoming payment may let it apply.
 		if funds := a.senders[ordered.Sender]; funds != nil && funds.passIndex == a.passIndex {
 			funds.spendable -= min(ordered.Amount+fee, funds.spendable)
+			funds.unexecutedCount++
 		}
 	})
 	return senders
@@ -227,6 +230,7 @@ func (a *blockAssembly) addCandidates(candidates []*candidate, areOverdrafts boo
 	for !a.verifier.verifyCandidates(selected) {
 		for _, reverted := range selected {
 			reverted.original.state, reverted.sender.selected = idAvailable, reverted.sender.added
+			reverted.sender.selectedCount = reverted.sender.addedCount
 		}
 		selected = a.selectCandidates(candidates, areOverdrafts)
 	}
@@ -235,6 +239,7 @@ func (a *blockAssembly) addCandidates(candidates []*candidate, areOverdrafts boo
 			return false
 		}
 		added.original.state, added.sender.added = idAdded, added.sender.selected
+		added.sender.addedCount++
 		a.freeIDCount--
 	}
 	return a.freeIDCount > 0
@@ -247,8 +252,12 @@ func (a *blockAssembly) selectCandidates(candidates []*candidate, areOverdrafts 
 			continue
 		}
 		funds := offered.sender
+		if !a.pool.shares.permitsTransfer(&offered.Sender, funds.unexecutedCount+funds.selectedCount, a.freeIDCount-len(selected)) {
+			continue
+		}
 		if areOverdrafts && funds.selected.checkOverdraft(fee, funds.spendable) == "" || !areOverdrafts && funds.selected.covers(offered.Amount+fee, funds.spendable) {
 			funds.selected.addTransfer(offered.Amount, fee, areOverdrafts)
+			funds.selectedCount++
 			selected, offered.original.state = append(selected, offered), idSelected
 		}
 	}

@@ -50,7 +50,7 @@ func (p *Pool) collectEntries(unexecuted []application.Payload, isForwarded bool
 	})
 	blockTime := p.clock.predictTime(len(unexecuted))
 	covered, overdrafts := p.listWaiting(func(queued *entry) bool {
-		return !queued.isInBlock && !p.holds.isHeld(queued) && !queued.IsExpired(blockTime)
+		return !queued.isInBlock && !p.holds.isHeld(queued) && !queued.IsExpired(blockTime) && p.shares.permitsTransfer(&queued.Sender, 0, p.shares.freeCount)
 	})
 	limit := p.congestion.payloadLimit / typicalEntryBytes
 	statedCount := len(covered)

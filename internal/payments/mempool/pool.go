@@ -92,6 +92,7 @@ type Pool struct {
 	congestion congestion
 	clock      blockClock
 	misses     missCounter
+	shares     replayShares
 
 	queuedCount atomic.Int64
 }
@@ -133,7 +134,8 @@ func New(config Config) *Pool {
 		config: config, epoch: config.Network,
 		entries: map[chain.Hash]*entry{}, senders: map[chain.PublicKey]*sender{}, countByConnection: map[uint64]int{},
 		congestion: newCongestion(config.Network), executedHeight: commit.Height,
-		clock: blockClock{windowSeconds: parameters.GetExpiryWindowSeconds(), executedTime: commit.Time},
+		clock:  blockClock{windowSeconds: parameters.GetExpiryWindowSeconds(), executedTime: commit.Time},
+		shares: newReplayShares(parameters, config.Ledger.GetReplayState().FreeCount),
 	}
 	pool.inbox.initializeInbox(config.Network.Validators.Len(), inboxBlocks*estimateBlockCapacity(config.Network))
 	pool.fee.Store(parameters.TransferFee)

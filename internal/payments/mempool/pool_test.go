@@ -177,12 +177,12 @@ func TestFullReplaySetDefersTransfers(t *testing.T) {
 	const capacity = 100
 	network := pooltest.NewNetwork(t, 4)
 	network.Parameters.ReplayCapacity = capacity
-	c := newCluster(t, network, 10)
-	for _, early := range pooltest.NewSequence(1, 0, capacity-10) {
+	c := newCluster(t, network, 2*capacity)
+	for _, early := range pooltest.NewFirstTransfers(1, capacity-10) {
 		c.submitQueued(0, setExpiry(early, pooltest.Expiry-30))
 	}
 	c.runRounds(1)
-	c.submitQueued(1, pooltest.NewSequence(2, 0, 50)...)
+	c.submitQueued(1, pooltest.NewFirstTransfers(capacity, 50)...)
 	if c.runRounds(10); len(c.ordered) != capacity || c.droppedCount != 0 {
 		t.Fatalf("%d transfers were ordered and %d dropped, expected %d and 0", len(c.ordered), c.droppedCount, capacity)
 	}

@@ -38,11 +38,13 @@ type Removal struct {
 // or left without funds. It must be the last block that the ledger has executed.
 func (p *Pool) RemoveExecuted(commit *chain.Commit, payload *ledger.Payload, outcomes []byte) []Removal {
 	p.inbox.expireBatches(commit.Height)
+	replayState := p.config.Ledger.GetReplayState()
 	p.mutex.Lock()
 	defer p.unlockAndPublishCount()
 	p.executedHeight = commit.Height
 	p.clock.recordBlock(commit.Time)
 	entries := payload.GetEntries()
+	p.shares.recordBlock(replayState, entries, outcomes)
 	removals := make([]Removal, 0, min(len(entries), len(p.queue)))
 	var senders prefixfilter.Filter
 	for _, queued := range p.queue {
@@ -81,7 +83,8 @@ func (p *Pool) RemoveRestored(commit *chain.Commit) (removals []Removal) {
 	for index, queued := range p.queue {
 		keys[index], queued.sender.needsRecheck = queued.GetKey(queued.id), true
 	}
-	statuses, _ := p.config.Ledger.LookupKeys(keys)
+	statuses, replayState := p.config.Ledger.LookupKeys(keys)
+	p.shares.recordBlock(replayState, nil, nil)
 	for index, status := range statuses {
 		if status != replay.Unordered {
 			p.removeOrdered(p.queue[index])
