@@ -17,7 +17,7 @@ import (
 const maxLoopSilence = 30 * time.Second
 
 // newHealthRoutes serves /healthz, which fails only if a restart could help, /readyz, which succeeds
-// while the node is current and can finalize a transfer, /readyz/voting, which also requires that it signs,
+// while the node is current, confirms its reads and can finalize a transfer, /readyz/voting, which also requires that it signs,
 // and /readyz/archive, which also requires that it serves every block and proof of its range.
 func (n *node) newHealthRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
@@ -51,7 +51,10 @@ func (n *node) checkLiveness(ctx context.Context) (isLive bool, text string) {
 }
 
 func (n *node) checkReadiness(ctx context.Context) (isReady bool, text string) {
-	return n.checkState(ctx, replica.StateVoting, replica.StateObserving)
+	if isReady, text = n.checkState(ctx, replica.StateVoting, replica.StateObserving); isReady && n.replica.HasOverdueRead() {
+		return false, text + ": no quorum confirms the node's reads; list a voting validator in peers.upstreams, or repair the links"
+	}
+	return isReady, text
 }
 
 func (n *node) checkArchive(ctx context.Context) (isComplete bool, text string) {

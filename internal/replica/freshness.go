@@ -12,10 +12,11 @@ import (
 
 // readGuard holds what decides whether the node's state is recent enough for a client.
 type readGuard struct {
-	tracker      *freshness.Tracker
-	readIndex    *freshness.ReadIndex
-	citationRead citationRead
-	isInService  atomic.Bool
+	tracker        *freshness.Tracker
+	readIndex      *freshness.ReadIndex
+	citationRead   citationRead
+	isInService    atomic.Bool
+	hasOverdueRead atomic.Bool
 }
 
 func (r *Replica) initializeFreshness() {
@@ -45,6 +46,9 @@ func (r *Replica) handleFreshnessMessage(peer transport.PeerID, encoded []byte) 
 
 // IsStale reports whether the node's state may be too old, even if Advance has not run since. It is safe for concurrent use.
 func (r *Replica) IsStale() bool { return r.reads.tracker.IsStale(r.config.GetWallTime()) }
+
+// HasOverdueRead is freshness.ReadIndex.HasOverdueRead at the last Advance. It is safe for concurrent use.
+func (r *Replica) HasOverdueRead() bool { return r.reads.hasOverdueRead.Load() }
 
 // requireFreshness takes a node out of service while its state is stale. A validator still signs.
 func (r *Replica) requireFreshness(state State, reason string) (State, string) {

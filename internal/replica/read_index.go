@@ -53,6 +53,7 @@ func (r *Replica) advanceReads() {
 	finalHeight := r.reports.heights[chain.NetworkThreshold]
 	step := freshness.Step{
 		Now: r.now, WallTime: r.config.GetWallTime(), FinalHeight: finalHeight, NeedsRenewal: r.reads.tracker.NeedsRenewal(r.now),
+		IsInService: r.reports.state.IsInService(),
 	}
 	// The delay ends once the node is fresh, which a node with a fast clock only learns from a renewal.
 	if r.isReportDelayed() {
@@ -60,6 +61,7 @@ func (r *Replica) advanceReads() {
 	}
 	confirmedTime := r.reads.readIndex.GetConfirmedTime()
 	r.deadline = min(r.deadline, r.reads.readIndex.Advance(step))
+	r.reads.hasOverdueRead.Store(r.reads.readIndex.HasOverdueRead(r.now))
 	if !r.reports.state.IsInService() && r.reads.readIndex.GetConfirmedTime() != confirmedTime {
 		r.deadline = r.now
 	}

@@ -18,6 +18,8 @@ const (
 	readRequestLifetime = 30 * time.Second
 	// An observer replaces one peer per readReplacementInterval once no quorum has responded for readReplacementDelay.
 	readReplacementDelay, readReplacementInterval = 5 * time.Second, 2 * time.Second
+	// overdueReadDelay exceeds the age at which a stalled chain takes a node out of service.
+	overdueReadDelay = 15 * time.Second
 )
 
 // ReadQueue holds the reads that wait for a ReadIndex. Their sequences ascend from 1 in the order of their starts.
@@ -63,6 +65,8 @@ type ReadIndex struct {
 	evaluatedHeight chain.Height
 	needsEvaluation bool
 	confirmedTime   chain.Timestamp
+	// overdueAt is noDeadline unless an observer in service has had a read since its last confirmation.
+	overdueAt time.Duration
 }
 
 type sentRequest struct {
@@ -87,12 +91,14 @@ type Step struct {
 	NeedsRenewal bool
 	// IsHeightUnreported means that reads do not observe FinalHeight yet, so it only advances GetConfirmedTime.
 	IsHeightUnreported bool
+	// IsInService means that the node takes transfers.
+	IsInService bool
 }
 
 // NewReadIndex returns the ReadIndex of config.Self.
 func NewReadIndex(config Config) *ReadIndex {
 	count := config.Network.Validators.Len()
-	r := &ReadIndex{config: config, relay: relay{transport: config.Transport}, peerOrder: rand.New(rand.NewPCG(config.Seed, 2)).Perm(count)}
+	r := &ReadIndex{config: config, relay: relay{transport: config.Transport}, peerOrder: rand.New(rand.NewPCG(config.Seed, 2)).Perm(count), overdueAt: noDeadline}
 	if int(config.Self) < count {
 		r.collector = newCollector(config, func(response *message) { r.handleResponse(config.Self, response) })
 		r.renewalCollectors = newRenewalCollectors(&config)
@@ -102,6 +108,10 @@ func NewReadIndex(config Config) *ReadIndex {
 
 // GetConfirmedTime returns the latest wall time for which the node is known to hold every transfer that was final.
 func (r *ReadIndex) GetConfirmedTime() chain.Timestamp { return r.confirmedTime }
+
+// HasOverdueRead reports whether an observer in service has confirmed nothing for overdueReadDelay after the start of a read.
+// Its requests continue after that read has ended, so the next confirmation needs no client.
+func (r *ReadIndex) HasOverdueRead(now time.Duration) bool { return now >= r.overdueAt }
 
 // HandleMessage takes a kind from KindRequest to KindResponse. An error is the fault of peer. Call Advance afterwards.
 func (r *ReadIndex) HandleMessage(now time.Duration, peer transport.PeerID, encoded []byte) error {
@@ -166,7 +176,12 @@ func (r *ReadIndex) filterValidStatements(statements []statement, digest chain.H
 // Advance sends the due messages and confirms reads. It returns the time at which it must be called again.
 func (r *ReadIndex) Advance(step Step) time.Duration {
 	deadline, pendingSequence := noDeadline, r.config.Reads.GetPendingRead()
-	if pendingSequence == 0 && !step.NeedsRenewal && r.relay.waiting.isEmpty() {
+	if r.collector != nil || !step.IsInService {
+		r.overdueAt = noDeadline
+	} else if pendingSequence != 0 {
+		r.overdueAt = min(r.overdueAt, step.Now+overdueReadDelay)
+	}
+	if pendingSequence == 0 && !step.NeedsRenewal && r.overdueAt == noDeadline && r.relay.waiting.isEmpty() {
 		r.requests = nil
 	} else {
 		deadline = r.sendDueRequest(step, pendingSequence)
@@ -180,7 +195,7 @@ func (r *ReadIndex) Advance(step Step) time.Duration {
 	r.evaluatedHeight, r.needsEvaluation = step.FinalHeight, false
 	if index := r.findConfirmedRequest(step.FinalHeight); index >= 0 {
 		confirmed := r.requests[index]
-		r.requests, r.confirmedTime = r.requests[index+1:], confirmed.wallTime
+		r.requests, r.confirmedTime, r.overdueAt = r.requests[index+1:], confirmed.wallTime, noDeadline
 		if confirmed.readSequence != 0 && !step.IsHeightUnreported {
 			r.config.Reads.ConfirmReads(confirmed.readSequence)
 		}

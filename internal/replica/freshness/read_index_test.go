@@ -16,11 +16,11 @@ import (
 // readFixture is the ReadQueue of one node of a fixture, which has finalHeight.
 type readFixture struct {
 	*fixture
-	readIndexes                     []*ReadIndex
-	finalHeight                     chain.Height
-	readSequence, confirmedSequence uint64
-	needsRenewal                    bool
-	isHeightUnreported              bool
+	readIndexes                        []*ReadIndex
+	finalHeight                        chain.Height
+	readSequence, confirmedSequence    uint64
+	needsRenewal                       bool
+	isHeightUnreported, isOutOfService bool
 	// needsOwnRenewal, if set, selects further nodes that renew.
 	needsOwnRenewal func(*ReadIndex) bool
 }
@@ -65,7 +65,7 @@ func (f *readFixture) runStep() {
 	}
 	for _, readIndex := range f.readIndexes {
 		needsRenewal := (f.needsRenewal && readIndex.config.Reads == ReadQueue(f)) || (f.needsOwnRenewal != nil && f.needsOwnRenewal(readIndex))
-		readIndex.Advance(Step{f.now, testkit.StartTime.Add(f.now), f.finalHeight, needsRenewal, f.isHeightUnreported})
+		readIndex.Advance(Step{f.now, testkit.StartTime.Add(f.now), f.finalHeight, needsRenewal, f.isHeightUnreported, !f.isOutOfService})
 	}
 	f.now += stepDuration
 }
@@ -271,6 +271,41 @@ func TestObserverReplacesPeersUntilAQuorumResponds(t *testing.T) {
 	if f.requireSequenceAfter(stepDuration, 1); replacementCount != 1 {
 		t.Errorf("%d peers were replaced, expected 1", replacementCount)
 	}
+}
+
+func (f *readFixture) requireOverdueAfter(duration time.Duration, isExpected bool) {
+	f.t.Helper()
+	for range duration / stepDuration {
+		f.runStep()
+	}
+	if isOverdue := f.readIndexes[f.observer].HasOverdueRead(f.now); isOverdue != isExpected {
+		f.t.Fatalf("HasOverdueRead is %t at %s, expected %t", isOverdue, f.now, isExpected)
+	}
+}
+
+func TestReadStaysOverdueUntilAQuorumResponds(t *testing.T) {
+	f := newDistantStarFixture(t)
+	f.requireOverdueAfter(time.Second, false)
+	// The client cancels the only read.
+	f.readSequence = 0
+	f.requireOverdueAfter(overdueReadDelay-2*time.Second, false)
+	f.requireOverdueAfter(2*time.Second, true)
+	f.requireOverdueAfter(2*readRequestLifetime, true)
+	f.isLinkCut = func(_, _ transport.PeerID) bool { return false }
+	f.requireOverdueAfter(time.Second, false)
+	clear(f.sentCounts)
+	if f.requireOverdueAfter(time.Minute, false); len(f.sentCounts) != 0 {
+		t.Errorf("the message counts after the confirmation are %v, expected none", f.sentCounts)
+	}
+}
+
+func TestTimeOutOfServiceMakesNoReadOverdue(t *testing.T) {
+	f := newDistantStarFixture(t)
+	f.requireOverdueAfter(10*time.Second, false)
+	f.isOutOfService = true
+	f.requireOverdueAfter(time.Minute, false)
+	f.isOutOfService = false
+	f.requireOverdueAfter(overdueReadDelay-time.Second, false)
 }
 
 func TestKnownIssueObserverWithoutAQuorumInThreeHopsRefusesReads(t *testing.T) {
