@@ -12,6 +12,10 @@ One rerun on a star of ten passed, but did not record whether it needed a replac
 **Second fix.** A validator that reaches no quorum passes its observers' nonces on, with the relay that upstream observers use. So an observer at any leaf of a star reads without
 a replacement (`TestValidatorWithoutAQuorumRelaysTheReadOfItsObserver`). Requests of validators are not relayed, since they could circulate.
 
+**Third fix.** An observer in service that has confirmed nothing for 15 s after a read fails `/readyz` and the gRPC health check. Its state stays `observing`, so it still takes submissions and serves proofs.
+A load balancer then sends it no reads, so it continues its requests and its replacement of peers until a quorum responds (`TestReadStaysOverdueUntilAQuorumResponds`, `TestObserverWithUnconfirmedReadsIsNotReady`).
+It does not probe before the first read, since each probe costs every validator a signature. A node with a validator's key is exempt, since citations can confirm its reads.
+
 **Remains.** An observer that is over three hops from a quorum, and can reach no better peer, still fails (`TestKnownIssueObserverWithoutAQuorumInThreeHopsRefusesReads`).
 Waiving the validators that its peers cannot reach was rejected, because it brings back old nonces at the end of a partition.
 Three further options were considered and not built:

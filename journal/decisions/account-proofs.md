@@ -58,6 +58,10 @@ each bucket is a hash chain in index order, so a new account costs two hashes. A
 100 million. The buckets are not stored. Computing them took 0.29 to 0.38 µs per account, and takes 0.16 to 0.21 µs in batches. A node finds a bucket's members with one
 byte per account, which it computes at its first such proof.
 
+No shorter proof exists under today's root: a verifier must hash every member of a chain to see that none is the address. More buckets would keep it under 8 KB, with 2^20 of them at 100 million accounts.
+Each cached set would then take 32 MiB instead of 2, of a node's 256, and the tree of each proof took 142 ms instead of 28 (one run on a busy machine). That also changes the snapshot root above 8 million accounts,
+so it needs new rules, a version in the summary and new verifiers. It is not built (`TestKnownIssueProofOfAbsenceGrowsWithTheState`).
+
 ## The replay set in a restore
 
 At first a change of snapshot simply fetched the set again. The test that serves one chunk per snapshot then never finished: the set's chunks shift with every
