@@ -143,6 +143,12 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Root sums: signature checks without square roots](decisions/root-sums.md)
 - [Rounds under a backlog](decisions/saturated-rounds.md)
 - [Clients that send to a random validator](decisions/simple-clients.md)
+- [Checks of the arm64 build and the container image](decisions/arm64-and-the-image.md)
+- [Starting at an anchor without the earlier transitions](decisions/epoch-summaries.md)
+- [Recovery at full size](decisions/recovery-at-full-size.md)
+- [Tests that had been relaxed, and what became of them](decisions/relaxed-tests.md)
+- [What the suite `changes` simulates beside the validators](decisions/simulated-homes-across-changes.md)
+- [Samples of an account's state](decisions/state-samples.md)
 
 ## Bugs
 
@@ -158,8 +164,11 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The advice after two exports paid twice](bugs/advice-after-two-exports.md)
 - [A final transfer was not found if all queried nodes lagged](bugs/all-queried-nodes-lagged.md)
 - [`verify` accepted a proof file with a false amount](bugs/ambiguous-json.md)
+- [A proof file outlived its anchor](bugs/anchored-file-outlived-its-anchor.md)
+- [With an anchor's summary hash, a history downloaded every header](bugs/anchored-history-linked-every-header.md)
 - [Anonymous calls rebuilt all missing seals ahead of accounts](bugs/anonymous-calls-rebuilt-all-seals.md)
 - [Floods of refused calls and HTTP/2 control frames](bugs/api-floods.md)
+- [An archive with every block did not rebuild its past states](bugs/archive-did-not-rebuild-its-states.md)
 - [The archive of an exported chain proved no past balance, and lacked the last block](bugs/archive-of-an-exported-chain.md)
 - [An archive's source could fill its log and memory](bugs/archive-source-filled-the-log.md)
 - [An archive followed the redirects of its source](bugs/archive-source-redirects.md)
@@ -167,12 +176,14 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [An archive that lost its configuration pruned its history](bugs/archive-without-configuration.md)
 - [The final audit stalled 300 validators on one machine](bugs/audit-on-one-disk.md)
 - [A backlog expired in the client](bugs/backlog-expired-in-the-client.md)
+- [The servers' limit on old blocks delayed a catch-up storm](bugs/backlog-rate-delayed-a-storm.md)
 - [A backup from before a key rotation did not start](bugs/backup-from-before-a-rotation.md)
 - [A successor proved the exported balance for earlier times](bugs/balance-before-the-genesis.md)
 - [A voting node gave `no_quorum` for a balance](bugs/balance-error-named-the-wrong-cause.md)
 - [`account --at --out` wrote a file that `verify` refused](bugs/balance-file-that-verify-refused.md)
 - [Stored blocks had no proof](bugs/blocks-without-proofs.md)
 - [The testbed's audit and the devnet failed on a node that was briefly unavailable](bugs/brief-unavailability-in-tools.md)
+- [A broken datagram path lost messages for 27 s](bugs/broken-datagram-path-lost-messages.md)
 - [A new observer rarely reached 50%](bugs/certificate-in-a-gap-starved-an-observer.md)
 - [A late upgrade deleted the certificate of the last blocks](bugs/certificate-only-segment.md)
 - [Over two sites, clients and observers did not reach 50%](bugs/certificates-over-several-sites.md)
@@ -215,8 +226,11 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Eras shorter than a round trip](bugs/eras-shorter-than-a-round-trip.md)
 - [Blocks before a gap lost their proof after each start](bugs/evicted-certificate-before-a-gap.md)
 - [Evidence of a future era accused the next key of its index](bugs/evidence-of-a-future-era.md)
+- [The evidence against a key vanished when the key was retired](bugs/evidence-vanished-with-its-key.md)
+- [A node listed no evidence just after its start](bugs/evidence-was-missing-at-a-start.md)
 - [`transfer.js` hid a payment, or reported one payment four times](bugs/example-pays-twice.md)
 - [transfer.js repeated its previous payment](bugs/example-reuses-a-nonce.md)
+- [With an expired anchor, no command wrote a proof file](bugs/expired-anchor-wrote-no-file.md)
 - [Expired transfers filled the Go client's window](bugs/expired-transfers-filled-the-client-window.md)
 - [A payment that expired within the last exported blocks was never settled](bugs/expiry-in-the-last-exported-blocks.md)
 - [No archive proved an expiry near the boundary of two ranges](bugs/expiry-near-an-archive-boundary.md)
@@ -225,6 +239,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [`export` succeeded below the certificate of a later epoch](bugs/export-below-a-stored-epoch.md)
 - [`export` succeeded below an imported certificate](bugs/export-below-an-imported-certificate.md)
 - [`export` succeeded below imported blocks](bugs/export-below-imported-blocks.md)
+- [A survivor that had missed an uncertified fee change did not count toward an export](bugs/export-beside-an-uncertified-parameter-change.md)
 - [`export` disabled the verification of a later upgrade](bugs/export-ended-the-upgrade-verification.md)
 - [Export took empty data directories for a discarded signing state](bugs/export-from-empty-directories.md)
 - [A rebuilt home, or a backup from before the first start, counted with its weight in an export](bugs/export-of-a-home-without-its-last-vote.md)
@@ -236,6 +251,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [`export` took a missing log for a discarded one](bugs/export-with-a-missing-log.md)
 - [`export` accepted an older batch file of the same era](bugs/export-with-an-older-batch-file.md)
 - [`export` wrote old balances when the log was damaged or discarded](bugs/export-without-log.md)
+- [Nothing listed the transfers of an export's last blocks](bugs/exported-blocks-had-no-history.md)
 - [False attestations delay a resumption beyond 10 rounds](bugs/false-attestations-delay-a-resumption.md)
 - [An honest validator reported that it was banned](bugs/false-ban-in-the-status.md)
 - [One false height made `blocks` and `history` time out](bugs/false-height-exhausted-the-default-timeout.md)
@@ -246,6 +262,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Fast clocks of over a third advanced the block time for good](bugs/fast-third-advanced-the-time.md)
 - [A faucet amount that `check-config` accepted prevented the start](bugs/faucet-and-a-changed-minimum.md)
 - [The faucet exceeded its limits](bugs/faucet-limits.md)
+- [The faucet of a lagging validator refused every request](bugs/faucet-of-a-lagging-validator.md)
 - [Two simulated faults took no effect](bugs/faults-without-effect.md)
 - [An archive could not prove the blocks that it had fetched from another archive](bugs/filled-gap-without-a-certificate.md)
 - [Gap fillers exhausted `MaxInFlight`](bugs/fillers-exhausted-max-in-flight.md)
@@ -262,9 +279,11 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A restarted node refused a transfer that a peer had forwarded first](bugs/forwarded-then-submitted.md)
 - [Forwards flooded a slow uplink](bugs/forwards-on-a-slow-uplink.md)
 - [A suspended attacker framed no relays](bugs/framed-relays-without-a-turn.md)
+- [A full address bucket made a later account's statements unprovable](bugs/full-bucket-hid-a-later-account.md)
 - [After a full disk, a lower cap did not help](bugs/full-disk-start.md)
 - [A lower cap did not free a full disk with one segment of version 1](bugs/full-disk-with-one-old-segment.md)
 - [On a halted chain, a validator never fetched what it lacked](bugs/halted-chain-never-repaired.md)
+- [After a halt, a node with a high threshold refused every read](bugs/halted-node-above-the-last-threshold.md)
 - [A hardware signer's payments were `unknown` for good after pruning](bugs/hardware-wallet-after-pruning.md)
 - [The end of a partition confirmed a superseded process](bugs/healed-partition-confirmed-a-start.md)
 - [Nodes requested a heavier transition too late, and never from a removed validator](bugs/heavier-transition-was-not-requested.md)
@@ -274,6 +293,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A history page never called the second archive](bugs/history-never-called-the-second-archive.md)
 - [Above 2^21 accounts, unproved balances and histories looked proved](bugs/history-of-a-large-ledger.md)
 - [A history page ended before its start](bugs/history-page-ended-before-its-start.md)
+- [A home between two keys was silent, and then could not resume a stall](bugs/home-between-two-keys.md)
 - [Two homes that were restored together signed twice](bugs/homes-restored-together.md)
 - [The HTTP accept loop](bugs/http-accept-loop.md)
 - [A long idle round prolonged `no_quorum`](bugs/idle-round-after-a-stall.md)
@@ -309,15 +329,18 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A look-up waited twice for a paused node](bugs/lookup-waited-twice.md)
 - [Lost and damaged blocks](bugs/lost-blocks.md)
 - [A lost epoch notice caused a penalty for an honest peer](bugs/lost-epoch-notice-caused-a-penalty.md)
+- [A node that had lost data retracted blocks before a limiting change](bugs/lost-height-behind-a-limiting-change.md)
 - [A lost `version1-reported` let a rebuild execute adopted blocks](bugs/lost-list-of-reported-blocks.md)
 - [A crash took the proofs of reported blocks](bugs/lost-proofs-of-reported-blocks.md)
 - [A copy never repeated a registration that a peer had lost](bugs/lost-registration-of-a-copy.md)
 - [A third of the weight without signing state, or banned, stalls the chain](bugs/lost-signing-state-stall.md)
 - [A second restart lowered the final height of a restored node](bugs/lost-threshold-after-a-restart.md)
+- [A node refused the lowered fee that it had announced](bugs/lowered-fee-was-refused.md)
 - [One lying node decided reads in a stall of 3 s](bugs/lying-node-in-a-short-stall.md)
 - [A restart on saturated cores exceeded 256 MiB](bugs/memory-of-a-replay.md)
 - [An index accepted a page of another file](bugs/misplaced-index-page.md)
 - [A resumption of 11 rounds after a missed summit](bugs/missed-summits.md)
+- [Narrowing its range did not free the full disk of an archive](bugs/narrowed-archive-on-a-full-disk.md)
 - [Two valid transfers of the key -B stopped the chain](bugs/negative-base-point.md)
 - [A resumed node gave `not_found` for a final transfer](bugs/negative-lookup-after-a-pause.md)
 - [A healthy node denied a transfer of one of its latest blocks](bugs/negative-results-during-execution.md)
@@ -337,6 +360,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Observers got wrong signatures checked without a penalty](bugs/observer-signatures-for-a-missing-nonce.md)
 - [A starting observer waited for validators that had restarted in a minority](bugs/observer-start-beside-a-restarted-minority.md)
 - [An observer became current slowly, or never](bugs/observer-start-in-a-stall.md)
+- [An observer stayed connected to a standby](bugs/observer-stayed-at-a-standby.md)
 - [Paused validators took their observer out of service for 29 s](bugs/observer-with-paused-peers.md)
 - [Two observers with one key evicted each other](bugs/observers-with-one-key.md)
 - [An original registered with an obsolete acceptance, and was banned](bugs/obsolete-acceptance-of-a-registration.md)
@@ -348,8 +372,12 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [One lying node made reads fail that an honest node could prove](bugs/one-lying-node-of-two.md)
 - [One of several nodes chose the epoch of a client with an old genesis](bugs/one-node-chose-the-epoch.md)
 - [One lying node held a client back](bugs/one-node-holds-a-client.md)
+- [One sender filled the replay set and deferred all transfers](bugs/one-sender-filled-the-replay-set.md)
+- [One faulty validator made honest nodes advise the removal of a ledger](bugs/one-validator-caused-advice-to-remove-a-ledger.md)
 - [An outage counted as a link that is too slow](bugs/outage-as-failed-trial.md)
+- [A validator that had skipped rounds saw nobody as active](bugs/outdated-activity-after-skipped-rounds.md)
 - [The fuzzer reported that a changed commit verifies](bugs/outdated-fuzz-corpus.md)
+- [An outdated node penalized honest relays for packed shards](bugs/outdated-node-penalized-packed-shards.md)
 - [Nodes of the previous release counted as faulty](bugs/outdated-nodes.md)
 - [A new payment took the id of the previous one](bugs/outdated-nonces.md)
 - [An overload left a client one or two nodes](bugs/overload-left-a-client-two-nodes.md)
@@ -357,7 +385,9 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [`transfer --nonce-file KEY` destroyed the key](bugs/overwritten-key.md)
 - [A second start forgot that the log was overwritten](bugs/overwritten-log-is-forgotten.md)
 - [A wallet took its own transfer for another program's](bugs/own-transfer-ended-a-run.md)
+- [Paced floods got a busy honest peer disconnected](bugs/paced-floods-disconnected-a-busy-peer.md)
 - [Catch-up accepted padding and unsolicited failures](bugs/padded-and-unsolicited-responses.md)
+- [A page across a limiting change hid its earlier blocks](bugs/page-across-a-limiting-change.md)
 - [Stored blocks before a gap were reported as pruned](bugs/page-before-gap.md)
 - [Internal errors disclosed the home's path](bugs/paths-in-internal-errors.md)
 - [A pause stalled a line of validators](bugs/pause-stalled-a-line.md)
@@ -367,9 +397,11 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [`pay` sent other text than its user meant](bugs/pay-sent-ambiguous-rows.md)
 - [`pay` paid rows again with another `--out` or an older journal](bugs/pay-with-another-journal.md)
 - [Each payment downloaded its block](bugs/payload-per-payment.md)
+- [A payment from the start of a stall expired unsent](bugs/payment-expired-at-the-start-of-a-stall.md)
 - [A payroll that an export interrupted could not be finished](bugs/payroll-interrupted-by-an-export.md)
 - [A change that was pending at a stall counted validators that had failed](bugs/pending-change-outlasted-a-stall.md)
 - [One client ended the waits of others](bugs/pending-result-shares.md)
+- [A follower polled a pruned height for good, and the chain stalled](bugs/poll-of-a-pruned-height.md)
 - [A power loss after a move emptied the copied files](bugs/power-loss-after-a-move.md)
 - [One preempted request delayed the health probes for seconds](bugs/preempted-probe-delayed-the-next.md)
 - [Private proposals on narrow uplinks delay a resumption beyond 10 s](bugs/private-proposals-delay-a-resumption.md)
@@ -385,6 +417,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A read could omit the client's own final payment](bugs/read-after-an-own-result.md)
 - [An observer skipped the read index after a finished upgrade](bugs/read-index-skipped-after-an-upgrade.md)
 - [With a read-only key directory, the retry of a paid transfer was `refused`](bugs/read-only-key-refused-a-paid-retry.md)
+- [A block reader at 10% fell behind](bugs/reader-of-a-saturated-validator.md)
 - [Nodes that served without a quorum, or accepted transfers while behind](bugs/ready-without-a-quorum.md)
 - [A rebuild kept its validator stopped after the chain had resumed](bugs/rebuild-after-a-resumption.md)
 - [The rebuild of a ledger exceeded the disk cap](bugs/rebuild-beyond-the-cap.md)
@@ -414,6 +447,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A resend of a final transfer ended as `unknown`](bugs/resend-of-a-final-transfer-timed-out.md)
 - [Resends and hedges fed an overload](bugs/resends-fed-the-overload.md)
 - [A copy that restarted during its takeover stalled the chain](bugs/restart-during-a-takeover.md)
+- [A restart lost the progress of a snapshot restore](bugs/restart-lost-a-restore.md)
 - [A restart of a superseded home published its second signature](bugs/restart-of-a-superseded-home.md)
 - [A restart of a waiting moved home overtook its original](bugs/restart-of-a-waiting-moved-home.md)
 - [A restart reset the faucet's limits](bugs/restart-reset-the-faucet.md)
@@ -446,18 +480,22 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Two tests of settlements depended on the order of goroutines](bugs/settlement-tests-depended-on-scheduling.md)
 - [A nonce file of about 43 busy keys reached its size limit](bugs/shared-nonce-file-fills-up.md)
 - [A short deadline made the client return an old state](bugs/short-deadline-selected-an-old-state.md)
+- [A short period of a busy account cost its whole day](bugs/short-period-cost-a-day.md)
 - [Open calls ended as `canceled` at shutdown](bugs/shutdown-error.md)
 - [A reconnecting client used up the signature budget](bugs/signature-budget-per-address.md)
 - [An error of the signer left a nonce gap](bugs/signer-error-left-a-nonce-gap.md)
 - [Simple clients sustained an overload](bugs/simple-clients-sustained-an-overload.md)
+- [The simulator's application lost its earlier snapshots at a restart](bugs/simulator-lost-earlier-snapshots.md)
 - [One shard of a silent leader causes complaints of its honest backup](bugs/single-shard-complaints-of-the-backup.md)
 - [One validator held a restarted validator's fetch at one unit per response](bugs/single-unit-responses.md)
 - [Slow accepts delayed the detection of a silent host](bugs/slow-accepts.md)
 - [A steady reader could not pass a full block](bugs/slow-api-readers.md)
 - [One slow clock in a bare quorum made every round longer than the last](bugs/slow-clock-in-a-bare-quorum.md)
+- [A slow clock refused expired transfers](bugs/slow-clock-refused-expired-transfers.md)
 - [Peers that read slowly kept returning validators from catching up](bugs/slow-readers.md)
 - [A signer that failed slowly kept `Send` beyond its timeout](bugs/slow-signer-delayed-send.md)
 - [A slow external signer delays the payments behind a nonce gap](bugs/slow-signer-delays-fillers.md)
+- [A start repeated work that the node had done](bugs/slow-start-after-a-power-loss.md)
 - [With a short snapshot interval, snapshots expire before a restore finishes](bugs/snapshots-expire-before-a-restore.md)
 - [A sole validator with slow syncs closed every round without a block](bugs/sole-leader-livelock.md)
 - [A sole quorum forked when its original resumed after a takeover](bugs/sole-quorum-beside-its-copy.md)
@@ -475,6 +513,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Standbys continued a chain beyond its export](bugs/standby-continued-an-exported-chain.md)
 - [A new standby could not relay its start-up query](bugs/standby-could-not-relay-its-query.md)
 - [A standby that connected first kept its validator from signing](bugs/standby-displaced-a-first-home.md)
+- [A standby exited at every start after a loss of its ledger](bugs/standby-exited-without-its-ledger.md)
 - [A standby responded for its holder in a rebuild](bugs/standby-passed-the-rebuild-guard.md)
 - [A standby that reached only standbys did not take over](bugs/standby-reached-only-standbys.md)
 - [A restarted standby's address record hid its holder's](bugs/standby-record-did-not-reach-its-holder.md)
@@ -493,20 +532,24 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A superseded process did not halt after a checkpoint with its copy's signature](bugs/superseded-process-did-not-halt.md)
 - [A paused validator sent a conflicting unit after its copy took over](bugs/superseded-process-sends-units.md)
 - [`--take-over` was dropped in a new home with a retired `node.key`](bugs/take-over-with-a-retired-node-key.md)
+- [A change that a cut-off validator held was reported as refused](bugs/temporary-cause-reported-as-a-refusal.md)
 - [Some tests had never been run without their fixes](bugs/tests-without-their-fixes.md)
 - [A wiped validator reported lower thresholds](bugs/threshold-of-a-wiped-validator.md)
 - [Nodes overstated thresholds after a change of the validator set](bugs/thresholds-after-a-change.md)
 - [After a restart, every block had the threshold of the last certificate](bugs/thresholds-fell-after-restart.md)
+- [A deposit stream fell behind for good](bugs/throttled-deposit-streams.md)
 - [A node's `timeout` was reported as `unreachable`](bugs/timeout-reported-as-unreachable.md)
 - [Tests that depended on the machine's speed](bugs/timing-dependent-tests.md)
 - [Tests of the node, the API and the mesh that failed by chance](bugs/timing-in-node-api-and-mesh-tests.md)
 - [Accepted timing settings that crashed a node](bugs/timing-overflow.md)
 - [A validator that is a quorum alone throttled itself over a long round trip](bugs/transit-counted-as-backlog.md)
+- [The transitions filled proof files and nodes](bugs/transitions-filled-proof-files.md)
 - [`blocks` and `history` exited with 0 for a part of the range](bugs/truncated-ranges.md)
 - [Two homes with one key both signed](bugs/two-homes-with-one-key.md)
 - [Two more interruptions on a narrow link](bugs/two-late-followers-on-a-narrow-link.md)
 - [The TypeScript verifier accepted the expiry of an applied transfer](bugs/typescript-expiry-of-a-nonce-transfer.md)
 - [One lying node gave the TypeScript client an outdated balance](bugs/typescript-outdated-balance.md)
+- [The TypeScript client proved each expiry with its own call](bugs/typescript-proved-expiries-singly.md)
 - [One response ended the Node.js process](bugs/typescript-response-exhausted-the-heap.md)
 - [One open request blocked a wallet with an external signer](bugs/unbounded-height-query.md)
 - [The client passed on fields that it could have checked](bugs/unchecked-fields.md)
