@@ -42,6 +42,16 @@ At 20,000 a second, new clients wait 2 to 5 s and some time out, while open conn
 A trial build closed that address's connections directly after `accept`, without pacing. The delay disappeared, but the node used 0.71 processors instead of 0.46, at 31 µs per connection.
 That cost grows with the flood and no budget covers it, so it would let one address stop a one-core validator from voting. It was dropped.
 
+A second trial build attached a socket filter to the listener, with which the kernel dropped for 10 s the SYNs of an address that had made 768 connections in 250 ms. Each row is one run of 12,000 connections a second on loopback, with 40 calls per client.
+
+| build, flooding addresses | median call of another address | of a flooding address |
+| --- | --- | --- |
+| unchanged, 1 | 999 ms; 1 timed out | 999 ms; 1 timed out |
+| filter, 1 | 1 ms | 38 timed out |
+| filter, 200 | 999 ms | 998 ms |
+
+Behind the documented proxies all clients have one address, so the filter would turn their delay into an outage, and a flood avoids it with more addresses. It was dropped.
+
 ## Regressions of the read budget
 
 An independent tester of the API (a model) found these. The first three came with the read budget.

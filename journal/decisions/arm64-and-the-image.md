@@ -6,7 +6,7 @@ No arm64 machine and no container registry was available, so both were checked b
 
 `GOARCH=arm64 go test -exec qemu-aarch64` passed for `internal/crypto`, `internal/chain`, `types`, and the replay set, transfers, proofs and state files of `internal/payments`.
 
-The ledger's `TestTruncationOfAMappedFileIsAnError` panics there. Go takes a fault's address from the signal context on arm64, and the emulator leaves that 0 for a SIGBUS, which Go then reports as a nil dereference.
+The ledger's tests passed except `TestTruncationOfAMappedFileIsAnError`, which panics there. Go takes a fault's address from the signal context on arm64, and the emulator leaves that 0 for a SIGBUS, which Go then reports as a nil dereference.
 A short program without Bulrush shows the same, and gets the address natively and under `qemu-x86_64`.
 
 `bulrush devnet` executes its own program, which needs `binfmt_misc`. So the network was launched as in the manual, with two arm64 validators, two amd64 validators and an arm64 archive. Every quorum had both architectures.
