@@ -157,3 +157,56 @@ func TestLateHistoriesLeaveTheArchivesBudgetToTheBlocks(t *testing.T) {
 		}
 	})
 }
+
+// narrowLinkBackend is behind a link that the blocks fill: a read of a state makes progress only while no block is read.
+type narrowLinkBackend struct {
+	*rpctest.Chain
+	// stateTime is the time that a read of a state takes on an idle link.
+	stateTime                  time.Duration
+	failsFirstState            bool
+	blockCount, stateCallCount atomic.Int64
+}
+
+const narrowLinkBlockTime = 50 * time.Millisecond
+
+func (b *narrowLinkBackend) ReadBlock(ctx context.Context, height Height, threshold Percent, withTransfers bool) (*api.Block, error) {
+	b.blockCount.Add(1)
+	if err := waitForDuration(ctx, narrowLinkBlockTime); err != nil {
+		return nil, err
+	}
+	return b.Chain.ReadBlock(ctx, height, threshold, withTransfers)
+}
+
+func (b *narrowLinkBackend) ProveEnclosingStates(ctx context.Context, address Address, height Height) (earlier, later api.AccountProof, _ error) {
+	if b.stateCallCount.Add(1) == 1 && b.failsFirstState {
+		return earlier, later, api.ErrUnsupported
+	}
+	for remaining := b.stateTime; remaining > 0; {
+		blockCount := b.blockCount.Load()
+		if err := waitForDuration(ctx, 2*narrowLinkBlockTime); err != nil {
+			return earlier, later, err
+		} else if b.blockCount.Load() == blockCount {
+			remaining -= 2 * narrowLinkBlockTime
+		}
+	}
+	return b.Chain.ProveEnclosingStates(ctx, address, height)
+}
+
+func TestBlocksThatLoseTimeLeaveTheLinkToTheHistories(t *testing.T) {
+	runCases(t, map[string]*narrowLinkBackend{
+		"failed histories": {stateTime: 100 * time.Millisecond, failsFirstState: true}, "late histories": {stateTime: depositWaitTime * 3 / 4},
+	}, func(t *testing.T, backend *narrowLinkBackend) {
+		const blockCount = 4 * fallbackBlockCount
+		backend.Chain = rpctest.NewChain(t, "test")
+		backend.KeepState()
+		for range blockCount {
+			backend.AdvanceTime(0)
+		}
+		extendChain(backend.Chain, 1)
+		time.Sleep(time.Minute)
+		expectDepositsWithin(t, backend.Chain, blockCount*narrowLinkBlockTime/2, backend)
+		if count := backend.blockCount.Load(); count < int64(archiveTimeout/narrowLinkBlockTime) {
+			t.Errorf("the stream read %d blocks, expected those of at least %s", count, archiveTimeout)
+		}
+	})
+}

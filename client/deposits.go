@@ -34,6 +34,8 @@ const (
 	// A page with over maxPageEntryCount entries fails, since the blocks are then quicker and need less memory.
 	minCatchUpLength  = 1024
 	maxPageEntryCount = 1 << 16
+	// maxBlockPause limits the time for which the blocks leave the link to the histories.
+	maxBlockPause = time.Minute
 )
 
 var (
@@ -101,6 +103,8 @@ type depositReader struct {
 	// usesHistories is set if the last page is that of the histories, and isLagging if it ends with an old block.
 	usesHistories, isLagging bool
 	catchUpLength            Height
+	// pageTime is the time of the last page's last block. No blocks are read beside the histories before blockPauseEnd.
+	pageTime, blockPauseEnd time.Time
 	// finalHeight is the result of the last GetFinalHeight. Only readHistories uses it.
 	finalHeight Height
 	yield       func(DepositPage, error) bool
@@ -117,6 +121,11 @@ func (r *depositReader) yieldPage(entries []api.HistoryEntry, next Position) err
 	return nil
 }
 
+func (r *depositReader) recordPageEnd(last *chain.Commit, usesHistories bool) {
+	r.usesHistories, r.pageTime = usesHistories, last.Time.ToTime()
+	r.isLagging = time.Since(r.pageTime) > archiveTimeout
+}
+
 // countedPage has the entries of all addresses up to the block of end, unless err is set.
 type countedPage struct {
 	entries []api.HistoryEntry
@@ -124,8 +133,27 @@ type countedPage struct {
 	err     error
 }
 
+// lagTrend has the lowest lag of a run of blocks, and the time of that measurement.
+type lagTrend struct {
+	minLag     time.Duration
+	measuredAt time.Time
+}
+
+func startLagTrend(pageTime time.Time) lagTrend { return lagTrend{time.Since(pageTime), time.Now()} }
+
+// recordPage returns for how long the lag has grown, if by over archiveTimeout, and otherwise 0.
+func (t *lagTrend) recordPage(pageTime time.Time) time.Duration {
+	if lag := time.Since(pageTime); lag <= t.minLag {
+		*t = startLagTrend(pageTime)
+	} else if lag-t.minLag > archiveTimeout {
+		return time.Since(t.measuredAt)
+	}
+	return 0
+}
+
 // readHistoriesOrBlocks yields the next page of the histories. If they are late or fail, it also yields the pages of the
 // blocks, and then that of the histories only if it is still ahead. So neither source can hold back the other.
+// Blocks that are slower than the chain may fill the link, so they pause for the histories as long as their lag has grown.
 func (r *depositReader) readHistoriesOrBlocks(ctx context.Context) error {
 	pageDelay := time.Duration(len(r.addresses)) * pageDelayPerAddress
 	hedgeDelay, length := depositWaitTime+3*pageDelay, Height(1)
@@ -138,6 +166,7 @@ func (r *depositReader) readHistoriesOrBlocks(ctx context.Context) error {
 		_, _ = r.requestSelection(waitContext, r.nodes.selectQueryNode(true, nil), false) // It only waits for a deposit, so it needs no check.
 		cancel()
 	}
+	hedgeDelay = max(hedgeDelay, time.Until(r.blockPauseEnd))
 	historyContext, cancelHistories := context.WithCancel(ctx)
 	blockContext, cancelBlocks := context.WithCancel(ctx)
 	var page countedPage
@@ -162,8 +191,18 @@ func (r *depositReader) readHistoriesOrBlocks(ctx context.Context) error {
 	var blockErr error
 	endHeight := first + max(length, minCatchUpLength) // No page of the histories reaches it.
 	if blockContext.Err() == nil {
+		trend := startLagTrend(r.pageTime)
 		blockErr = r.readBlocks(blockContext, func() bool {
 			nextHeight.Store(uint64(r.next.Height))
+			if pause := min(trend.recordPage(r.pageTime), maxBlockPause); pause > 0 {
+				r.blockPauseEnd = time.Now().Add(pause)
+				select {
+				case <-done:
+					return false
+				case <-time.After(pause):
+					trend = startLagTrend(r.pageTime)
+				}
+			}
 			select {
 			case <-done:
 				endHeight = min(endHeight, r.next.Height)
@@ -188,7 +227,7 @@ func (r *depositReader) readHistoriesOrBlocks(ctx context.Context) error {
 	case errors.Is(blockErr, errVisitStopped):
 		return blockErr
 	case page.err == nil && page.end.Height >= r.next.Height:
-		r.usesHistories, r.isLagging = true, time.Since(page.end.Time.ToTime()) > archiveTimeout
+		r.recordPageEnd(&page.end, true)
 		return r.yieldPage(page.entries, Position{Height: page.end.Height + 1})
 	case blockContext.Err() != nil:
 		return context.Cause(ctx)
@@ -262,7 +301,7 @@ func (r *depositReader) readBlocks(ctx context.Context, shouldContinue func() bo
 	isDeposit := func(entry *api.Entry) bool { return proof.IsDeposit(entry, r.isSelected) }
 	err := r.visitPages(ctx, blockQuery{BlockRange{From: r.next.Height, Threshold: r.threshold, WithTransfers: true}, isDeposit}, func(page []*api.Block) error {
 		last := &page[len(page)-1].Commit
-		r.usesHistories, r.isLagging = false, time.Since(last.Time.ToTime()) > archiveTimeout
+		r.recordPageEnd(last, false)
 		if err := r.yieldPage(selectEntries(page, isDeposit), Position{Height: last.Height + 1}); err != nil || shouldContinue() {
 			return err
 		}

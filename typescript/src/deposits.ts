@@ -29,6 +29,8 @@ const MAX_LAG_MS = 5000;
 const MIN_CATCH_UP_LENGTH = 1024;
 /** A page with more entries fails, since the blocks are then quicker and need less memory. */
 const MAX_PAGE_ENTRY_COUNT = 2 ** 16;
+/** The longest time for which the blocks leave the link to the histories. */
+const MAX_BLOCK_PAUSE_MS = 60_000;
 const FINAL_HEIGHT_TIMEOUT_MS = 5000;
 /** A stream whose blocks are older than this tries another node that often, because its own may be throttling it. */
 const SOURCE_REVIEW_INTERVAL_MS = 2000;
@@ -94,6 +96,10 @@ export class DepositReader {
   #finalHeight = 0;
   /** The time of the last page's last block. */
   #pageTimeMs = Infinity;
+  /** The lowest lag of the current run of blocks, and the time of that measurement. */
+  #lagTrend?: { readonly minLagMs: number; readonly measuredAtMs: number };
+  /** No blocks are read beside the histories before this time. */
+  #blockPauseEndMs = 0;
   #reviewedAtMs = performance.now();
   /** The node that has given the last response of a kind is called first. */
   readonly #sources: { histories?: ApiNode; pages?: ApiNode } = {};
@@ -145,11 +151,11 @@ export class DepositReader {
     const { skipCompleteness, signal } = this.options;
     if (skipCompleteness) return this.#queryNodes("pages", (node, signal) => this.#readSelection(node, from, signal), signal);
     if (this.#attempt && from.height >= this.#attempt.firstHeight + Math.max(this.#attempt.length, MIN_CATCH_UP_LENGTH)) this.#endAttempt(this.#attempt, from);
-    let hedgeDelayMs = 0;
+    let hedgeDelayMs = Math.max(0, this.#blockPauseEndMs - performance.now());
     if (!this.#attempt && this.#publicKeys.length <= MAX_COUNTED_ADDRESS_COUNT && from.height >= this.#fallbackEndHeight) {
       const isLagging = Date.now() - this.#pageTimeMs > MAX_LAG_MS;
       if (!isLagging) await this.#waitForDeposit(from);
-      if (!isLagging || this.#histories.length > 0) hedgeDelayMs = WAIT_MS + 3 * this.#publicKeys.length * PAGE_DELAY_PER_ADDRESS_MS;
+      if (!isLagging || this.#histories.length > 0) hedgeDelayMs = Math.max(hedgeDelayMs, WAIT_MS + 3 * this.#publicKeys.length * PAGE_DELAY_PER_ADDRESS_MS);
       const [length, controller] = [isLagging ? this.#catchUpLength : 1, new AbortController()];
       const histories = this.#readHistories(from.height, length, performance.now() + hedgeDelayMs, linkSignal(controller, signal)).catch(() => {
         if (!controller.signal.aborted) this.#catchUpLength = MIN_CATCH_UP_LENGTH;
@@ -174,14 +180,27 @@ export class DepositReader {
         this.#endAttempt(attempt, from);
         if (histories.length > 0 && endHeight >= from.height) {
           [this.#histories, this.#pageTimeMs, this.#fallbackEndHeight] = [histories, Math.min(...histories.map(({ state }) => state.timeMs)), 0];
+          this.#lagTrend = undefined;
           return { deposits: histories.flatMap(({ entries }) => entries), next: { height: endHeight + 1, index: 0 } };
         }
       }
       const { timeMs, ...page } = await (blocks ?? this.#queryBlocks(from, blockSignal));
       [this.#histories, this.#pageTimeMs] = [[], timeMs];
+      this.#updateLagTrend();
       return page;
     } finally {
       blockQuery.abort();
+    }
+  }
+
+  /** Blocks that are slower than the chain may fill the link, so they pause for the histories as long as their lag has grown. */
+  #updateLagTrend(): void {
+    const [lagMs, nowMs] = [Date.now() - this.#pageTimeMs, performance.now()];
+    if (!this.#lagTrend || lagMs <= this.#lagTrend.minLagMs) {
+      this.#lagTrend = { minLagMs: lagMs, measuredAtMs: nowMs };
+    } else if (lagMs - this.#lagTrend.minLagMs > MAX_LAG_MS) {
+      this.#blockPauseEndMs = nowMs + Math.min(nowMs - this.#lagTrend.measuredAtMs, MAX_BLOCK_PAUSE_MS);
+      [this.#lagTrend, this.#fallbackEndHeight] = [undefined, 0];
     }
   }
 
@@ -234,6 +253,7 @@ export class DepositReader {
   }
 
   #queryBlocks(from: Position, signal: AbortSignal): Promise<BlockPage> {
+    if (!this.#lagTrend && this.#pageTimeMs < Infinity) this.#updateLagTrend();
     const [isLagging, firstNodes] = [Date.now() - this.#pageTimeMs > SOURCE_REVIEW_INTERVAL_MS, [] as ApiNode[]];
     if (isLagging && performance.now() - this.#reviewedAtMs > SOURCE_REVIEW_INTERVAL_MS) {
       const others = this.chain.nodeSet.nodes.filter((node) => node !== this.#sources.pages);

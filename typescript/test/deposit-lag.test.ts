@@ -71,6 +71,28 @@ test("a lagging stream leaves a node that gives one block at a time", async () =
   assert.deepEqual([heights[0], heights.at(-1)], [FIRST_HEIGHT + 1, FINAL_HEIGHT + 1]);
 });
 
+test("blocks that lose time leave the link to the histories", async (context) => {
+  const [getTime, getDuration] = [Date.now.bind(Date), performance.now.bind(performance)];
+  let [skippedMs, blockCallCount, stateCallCount] = [0, 0, 0];
+  context.mock.method(Date, "now", () => getTime() + skippedMs);
+  context.mock.method(performance, "now", () => getDuration() + skippedMs);
+  const [blockService, stateService] = [serveBlocks(1, 0), serveNearestStates(50)];
+  // Each block takes 4 s. The first read of a state fails, and so does one beside which a block is read.
+  const heights = await listPageEnds(1, 10, {
+    ...stateService,
+    readBlocks: (request, callContext) => {
+      [skippedMs, blockCallCount] = [skippedMs + 4000, blockCallCount + 1];
+      return blockService.readBlocks!(request, callContext);
+    },
+    getAccountProofs: async (request, callContext) => {
+      const [countBefore, response] = [blockCallCount, await stateService.getAccountProofs!(request, callContext)];
+      if (stateCallCount++ === 0 || blockCallCount > countBefore) throw new ConnectError("the link is full", Code.FailedPrecondition);
+      return response;
+    },
+  });
+  assert.deepEqual(heights, [FIRST_HEIGHT + 1, FIRST_HEIGHT + 2, FIRST_HEIGHT + 3, FINAL_HEIGHT + 1]);
+});
+
 test("a change below the threshold hides no earlier block of a page", async () => {
   const [limitedHeight, limitedEpoch] = [FIRST_HEIGHT + 10, { ...createNetwork().epochs[0], thresholdLimit: 20 }];
   const chain = createReader(serveBlocks(Infinity, 0));
