@@ -173,7 +173,7 @@ func (s *service) grantFunds(ctx context.Context, recipient chain.PublicKey) (*b
 		return nil, err
 	}
 	signed := transfer.Transfer{
-		Sender: f.config.Key.GetPublicKey(), Recipient: recipient, Amount: f.config.Amount, MaxFee: s.getLatestNetwork().Parameters.TransferFee,
+		Sender: f.config.Key.GetPublicKey(), Recipient: recipient, Amount: f.config.Amount, MaxFee: s.getAnnouncedFee(),
 		PaymentID: rand.Uint64(), ExpiresAt: s.getDefaultExpiry(latest.GetSignedCommit()),
 	}
 	if err := f.beginGrant(time.Now(), recipient, current.client, account.Balance-account.LockedBalance, signed.Amount+signed.MaxFee); err != nil {

@@ -28,6 +28,11 @@ func (s *service) getDefaultExpiry(commit *chain.Commit) uint64 {
 	return commit.Time.ToSeconds() + s.network.Parameters.GetExpiryWindowSeconds()/2
 }
 
+// getAnnouncedFee returns the fee of the latest durable epoch, which the pool accepts. The history has an epoch before its record is synced.
+func (s *service) getAnnouncedFee() uint64 {
+	return s.getLatestNetwork().GetLatest().Parameters.TransferFee
+}
+
 func (s *service) GetTransferParameters(
 	ctx context.Context, request *connect.Request[bulrushv1.GetTransferParametersRequest],
 ) (*connect.Response[bulrushv1.GetTransferParametersResponse], error) {
@@ -39,7 +44,7 @@ func (s *service) GetTransferParameters(
 	response := &bulrushv1.GetTransferParametersResponse{
 		ChainId: s.network.ChainID.String(), AddressPrefix: types.DeriveAddressPrefix(s.network.ChainID),
 		Height: uint64(commit.Height), BlockTimeMs: uint64(commit.Time), ExpiresAt: s.getDefaultExpiry(commit),
-		Fee: parameters.TransferFee, ExpiryWindowSeconds: parameters.GetExpiryWindowSeconds(),
+		Fee: s.getAnnouncedFee(), ExpiryWindowSeconds: parameters.GetExpiryWindowSeconds(),
 	}
 	if request.Msg.GetWithProof() {
 		response.CommitChain = convert.EncodeCommitChain(latest)

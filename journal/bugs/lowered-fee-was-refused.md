@@ -6,6 +6,8 @@
 
 **Fix.** The pool admits the lower of both fees, and such a transfer is ordered from the epoch's second block on. If an earlier epoch had a higher fee, the client treats that refusal as one of a node that is catching up.
 
-**Tests.** `TestLoweredFeeIsAcceptedBeforeTheFirstBlockOfItsEpoch`, `TestNodeBeforeALoweredFeeIsNotTakenForFaulty`.
+The first fix left a window, which a second independent test found: the API announced the fee of an epoch whose record was not synced yet, and the pool knew only the synced ones. With a sync of 50 ms, 5 of 6 changes showed it. `GetTransferParameters` and the faucet now use the durable epoch.
 
-**What remains.** A node that does not know the transition yet still responds with `fee_too_low`.
+**Tests.** `TestLoweredFeeIsAnnouncedOnlyOnceItsEpochIsDurable`, `TestLoweredFeeIsAcceptedBeforeTheFirstBlockOfItsEpoch`, `TestNodeBeforeALoweredFeeIsNotTakenForFaulty`.
+
+**What remains.** A node that has not stored the transition yet still responds with `fee_too_low`.
