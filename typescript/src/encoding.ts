@@ -11,7 +11,7 @@ const MAX_VARINT_BYTES = 10;
 /** The first byte of each hashed or signed string. */
 export const Domain = {
   chainId: 0x01, eraId: 0x02, body: 0x03, unitId: 0x04, unitSignature: 0x05, block: 0x07, commit: 0x08, nonceTransferId: 0x0d,
-  transferSignature: 0x0e, confirmation: 0x11, transferId: 0x12, validatorSet: 0x15, epoch: 0x17,
+  transferSignature: 0x0e, confirmation: 0x11, transferId: 0x12, validatorSet: 0x15, epoch: 0x17, epochSummary: 0x32,
   leaf: 0x80, innerNode: 0x81, root: 0x82, segment: 0x83, summary: 0x90, stateRoot: 0x91,
 } as const;
 
@@ -44,7 +44,7 @@ export function encodeUnsigned(byteCount: number, value: number | bigint): Uint8
 }
 
 export function encodeVarint(value: number): Uint8Array {
-  return value < 0x80 ? Uint8Array.of(value) : Uint8Array.of((value & 0x7f) | 0x80, ...encodeVarint(value >>> 7));
+  return value < 0x80 ? Uint8Array.of(value) : Uint8Array.of((value % 0x80) | 0x80, ...encodeVarint(Math.floor(value / 0x80)));
 }
 
 export function encodeString(text: string): Uint8Array {

@@ -53,6 +53,8 @@ export interface Network {
   /** The time for which validators are trusted after they were last known to be current. */
   readonly trustPeriodMs: number;
   readonly epochs: [Epoch, ...Epoch[]];
+  /** Set for a proof file that starts at an anchor. The elements of epochs below this index repeat the genesis, and prove no commit. */
+  readonly firstEpochIndex?: number;
 }
 
 function encodeOptionalField(tag: number, ...parts: Uint8Array[]): Uint8Array {

@@ -4,7 +4,7 @@ import { test } from "node:test";
 
 import { formatAddress, parseAddress } from "../src/address.js";
 import { createSigner, isValidSignature, parseKeyFile } from "../src/ed25519.js";
-import { bytesToHex, decodeBytes, parseHex, utf8ToBytes, VerificationError } from "../src/encoding.js";
+import { bytesToHex, decodeBytes, encodeVarint, parseHex, utf8ToBytes, VerificationError } from "../src/encoding.js";
 import { parseGenesis } from "../src/network.js";
 import { decodeRecord, encodeRecord, parsePayment } from "../src/payment.js";
 import { verifyAccountProof } from "../src/proof/account.js";
@@ -87,6 +87,30 @@ test("the same proof files are accepted and refused", async () => {
   const verdicts = await Promise.all(files.map(({ name, file }) => verifyProofFile(parseGenesis(JSON.stringify(genesis)), JSON.stringify(file)).then(
     () => [name, true], (error: unknown) => [name, error instanceof VerificationError ? false : error])));
   assert.deepEqual(verdicts, files.map(({ name, is_valid }) => [name, is_valid]));
+});
+
+test("a weight of a summary may exceed 32 bits", () => {
+  assert.equal(bytesToHex(encodeVarint(2 ** 48 - 1)), "ffffffffffff3f");
+});
+
+test("the same anchors verify the same files", async () => {
+  const { genesis, anchors, files } = JSON.parse(readVector("anchors")) as {
+    genesis: object; anchors: Record<string, string>; files: { name: string; threshold_percent: number; valid_anchors: string[]; file: object }[];
+  };
+  const trusted = parseGenesis(JSON.stringify(genesis));
+  for (const { name, threshold_percent, valid_anchors, file } of files) {
+    const verdicts = await Promise.all(Object.entries(anchors).map(([anchorName, anchor]) => verifyProofFile(trusted, JSON.stringify(file), threshold_percent, anchor).then(
+      () => [anchorName], (error: unknown) => (error instanceof VerificationError ? [] : [String(error)]))));
+    assert.deepEqual([name, verdicts.flat().sort()], [name, valid_anchors.toSorted()]);
+  }
+  assert.equal(trusted.epochs.length, 1);
+
+  const receipt = files.find(({ name }) => name === "anchored receipt")!.file as { epoch_summary: string };
+  const verifyReceipt = (summary: Uint8Array, anchor = anchors.second) => verifyProofFile(trusted, JSON.stringify({ ...receipt, epoch_summary: bytesToHex(summary) }), undefined, anchor);
+  const summary = parseHex("summary", receipt.epoch_summary);
+  assert.equal(((await verifyReceipt(summary)) as { fee: number }).fee, 12);
+  for (const [index, byte] of summary.entries()) await assert.rejects(verifyReceipt(summary.with(index, byte ^ 1)), VerificationError);
+  for (const anchor of ["3", `-${anchors.second}`, `${anchors.second}:0`, `0:${"00".repeat(32)}:1`]) await assert.rejects(verifyReceipt(summary, anchor), /expected EPOCH:HASH/);
 });
 
 test("a signature that is valid only under ZIP-215 is accepted, and no change of it", async () => {

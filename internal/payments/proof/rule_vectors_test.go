@@ -183,14 +183,14 @@ func buildRuleVectors(t *testing.T) ruleVectors {
 	return builder.ruleVectors
 }
 
-func verifyAnyFile(contents []byte, network *client.Network) (err error) {
+func verifyAnyFile(contents []byte, network *client.Network, threshold chain.Percent) (err error) {
 	switch proof.GetFileVersion(contents) {
 	case proof.ExpiryFileVersion:
-		_, _, err = client.VerifyExpiryFile(contents, network, 0)
+		_, _, err = client.VerifyExpiryFile(contents, network, threshold)
 	case proof.BalanceFileVersion:
-		_, _, err = client.VerifyBalanceFile(contents, network, 0)
+		_, _, err = client.VerifyBalanceFile(contents, network, threshold)
 	default:
-		_, _, err = client.VerifyProofFile(contents, network, 0)
+		_, _, err = client.VerifyProofFile(contents, network, threshold)
 	}
 	return err
 }
@@ -209,7 +209,7 @@ func TestRuleVectorsAreAcceptedAndRefused(t *testing.T) {
 	network, err := client.ParseGenesis(vectors.Genesis)
 	testutil.RequireNoError(t, err)
 	for _, vector := range vectors.Files {
-		err := verifyAnyFile(vector.File, network)
+		err := verifyAnyFile(vector.File, network, 0)
 		if t.Logf("%s: %v", vector.Name, err); (err == nil) != vector.IsValid {
 			t.Errorf("%s: the error is %v, expected the validity %t", vector.Name, err, vector.IsValid)
 		}

@@ -10,7 +10,7 @@ const MAX_PARAMETER_COUNT = 64;
 const MAX_TOTAL_WEIGHT = 2n ** 48n;
 const MAX_FILE_COMMIT_COUNT = 400_000;
 /** The key of an index that a validator has left. */
-const VACANT_KEY = new Uint8Array(HASH_BYTES).with(0, 2);
+export const VACANT_KEY = new Uint8Array(HASH_BYTES).with(0, 2);
 
 /** Reports a commit that cannot be checked before the network has further transitions. */
 export class UnknownEpochError extends VerificationError {
@@ -33,7 +33,7 @@ export interface ProvedCommit extends Commit {
   readonly thresholdPercent: number;
 }
 
-function verifyValidatorSet(validators: Validator[], previous: Epoch): void {
+function verifyValidatorSet(validators: Validator[], previous: Pick<Epoch, "validators">): void {
   requireCondition(validators.length >= previous.validators.length, `the set has ${validators.length} indexes, expected at least ${previous.validators.length}`);
   const members = validators.filter(({ key, weight }) => weight > 0 || !equalBytes(key, VACANT_KEY));
   requireCondition(new Set(members.map(({ key }) => key.join())).size === members.length, "two validators have the same key");
@@ -41,9 +41,11 @@ function verifyValidatorSet(validators: Validator[], previous: Epoch): void {
   requireCondition(hasValidWeights, `the set has no validator, one of weight 0, or a total weight above ${MAX_TOTAL_WEIGHT}`);
 }
 
-function readStep(reader: Reader, previous: Epoch) {
+export function readStep(reader: Reader, previous: Pick<Epoch, "validators" | "fee" | "lowestMinimumBalance">) {
+  const startOffset = reader.offset;
   const start = { firstEra: reader.readUnsigned(8), firstHeight: reader.readUnsigned(8), startTimeMs: reader.readUnsigned(8), isHalted: reader.readBool() };
   const [fee = previous.fee, minimumBalance = Infinity] = reader.readList(MAX_PARAMETER_COUNT, () => reader.readVarint(Infinity));
+  const bytesBeforeValidators = reader.getBytesFrom(startOffset);
   const validators = reader.readList(MAX_VALIDATOR_COUNT, (index) => {
     const key = reader.readBool() ? reader.readHash() : previous.validators[index]?.key ?? VACANT_KEY;
     requireCondition(!isZero(key), `the key of validator ${index} is zero`);
@@ -51,11 +53,16 @@ function readStep(reader: Reader, previous: Epoch) {
   });
   verifyValidatorSet(validators, previous);
   reader.readPrefixed(); // The changes, whose result the other fields state.
-  return { ...start, fee, lowestMinimumBalance: Math.min(minimumBalance, previous.lowestMinimumBalance), validators };
+  return { ...start, fee, lowestMinimumBalance: Math.min(minimumBalance, previous.lowestMinimumBalance), validators, bytesBeforeValidators };
+}
+
+/** Returns the step and the two certificates of transition. */
+export function splitTransition(transition: Uint8Array) {
+  return decodeBytes("transition", transition, (reader) => [reader.readPrefixed(), reader.readPrefixed(), reader.readPrefixed()] as const);
 }
 
 async function deriveEpoch({ chainId }: Network, previous: Epoch, previousIndex: number, transition: Uint8Array): Promise<Epoch> {
-  const [step, lastBytes, firstBytes] = decodeBytes("transition", transition, (reader) => [reader.readPrefixed(), reader.readPrefixed(), reader.readPrefixed()] as const);
+  const [step, lastBytes, firstBytes] = splitTransition(transition);
   const hash = computeHash(Domain.epoch, chainId, previous.hash, step);
   const decodeCertificate = (bytes: Uint8Array) => decodeBytes("certificate", bytes, (reader) => readCertificate(chainId, reader));
   const last = decodeCertificate(lastBytes);
@@ -123,6 +130,8 @@ export async function verifyCommitChain(network: Network, chain: CommitChain, mi
     const isSuccessor = previous.height + 1 === commit.height && previous.timeMs <= commit.timeMs && equalBytes(previous.hash, commit.previousHash);
     requireCondition(isSuccessor, `the commit at height ${commit.height} does not follow the one before it`);
   }
+  const { firstEpochIndex = 0 } = network;
+  requireCondition(commits.every(({ epochIndex }) => epochIndex >= firstEpochIndex), `the proof has a commit from before epoch ${firstEpochIndex}, at which it starts`);
   const epoch = findSigners(network, signed);
   const thresholdPercent = Math.min(await signed.verifySigners(epoch.validators), epoch.thresholdLimit);
   requireCondition(thresholdPercent >= minThresholdPercent, `the proof reaches ${thresholdPercent}%, expected at least ${minThresholdPercent}%`);

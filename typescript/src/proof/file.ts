@@ -3,13 +3,14 @@ import { SIGNATURE_BYTES } from "../ed25519.js";
 import { bytesToHex, equalBytes, parseHash, parseHex, parseInteger, parseJson, parseList, parseObject, requireCondition } from "../encoding.js";
 import { type Network, parseThreshold } from "../network.js";
 import { computeTransferId, formatTransfer, parseTransfer } from "../transfer.js";
-import { addTransitions, type CommitChain, verifyCommitChain } from "./epochs.js";
+import { deriveFileNetwork } from "./anchor.js";
+import { type CommitChain, verifyCommitChain } from "./epochs.js";
 import { type ExpiredResult, type FinalResult, type Inclusion, verifyAbsence, verifyInclusion } from "./outcome.js";
 import { type Statement, StatementVerifier } from "./statement.js";
 
 const Version = { certificate: 1, summit: 2, expiry: 3, balance: 4 } as const;
 const MAX_FILE_BYTES = 256 * 2 ** 20;
-const HEADER_FIELDS = ["version", "chain_id", "transitions"] as const;
+const HEADER_FIELDS = ["version", "chain_id", "epoch_summary", "transitions"] as const;
 const CHAIN_FIELDS = ["commits", "certificate", "summit_proof"] as const;
 const FINAL_FIELDS = [...HEADER_FIELDS, ...CHAIN_FIELDS, "id", "transfer", "outcome", "height", "index", "path"] as const;
 const EXPIRY_FIELDS = [...HEADER_FIELDS, ...CHAIN_FIELDS, "id", "transfer", "signature", "expiry_proof"] as const;
@@ -24,17 +25,16 @@ function parseCommitChain({ commits, certificate = "", summit_proof = "" }: Part
 
 /**
  * Checks a proof file offline, and throws a VerificationError unless it is valid at thresholdPercent, which is 33 by default.
+ * anchor is a trusted EPOCH:HASH:UNIX_SECONDS[:SUMMARY_HASH], as for `bulrush verify --anchor`. A file that starts at an anchor needs all four fields.
  * Before you accept a result as a payment, require the outcome "applied", the expected recipient and amount, and an id that you have not counted.
  */
-export async function verifyProofFile(trusted: Network, contents: string, thresholdPercent?: number): Promise<FinalResult | ExpiredResult | Statement> {
-  // Retired keys may have signed the file's transitions, so those must not reach a client or the check of another file.
-  const network: Network = { ...trusted, epochs: [...trusted.epochs] };
+export async function verifyProofFile(trusted: Network, contents: string, thresholdPercent?: number, anchor?: string): Promise<FinalResult | ExpiredResult | Statement> {
   const threshold = parseThreshold(thresholdPercent);
   requireCondition(contents.length <= MAX_FILE_BYTES, `the proof file exceeds ${MAX_FILE_BYTES} bytes`);
-  const file = parseObject("the proof file", parseJson("the proof file", contents), [...FINAL_FIELDS, ...EXPIRY_FIELDS, ...BALANCE_FIELDS, "epoch_summary"]);
-  requireCondition(file.epoch_summary === undefined, "the proof file starts at an anchor, expected one that starts at the genesis; fetch it again without an anchor");
-  requireCondition(equalBytes(parseHash("chain_id", file.chain_id), network.chainId), "the chain_id of the proof file is not that of the genesis");
-  await addTransitions(network, 1, parseList("transitions", file.transitions ?? []).map((transition) => parseHex("transition", transition)));
+  const file = parseObject("the proof file", parseJson("the proof file", contents), [...FINAL_FIELDS, ...EXPIRY_FIELDS, ...BALANCE_FIELDS]);
+  requireCondition(equalBytes(parseHash("chain_id", file.chain_id), trusted.chainId), "the chain_id of the proof file is not that of the genesis");
+  const transitions = parseList("transitions", file.transitions ?? []).map((transition) => parseHex("transition", transition));
+  const network = await deriveFileNetwork(trusted, anchor, parseHex("epoch_summary", file.epoch_summary ?? ""), transitions);
   if (file.version === Version.balance) {
     const chains = parseList("commit_chains", file.commit_chains).map((fields) => parseCommitChain(parseObject("a commit chain", fields, CHAIN_FIELDS)));
     const commits = await Promise.all(chains.map((chain) => verifyCommitChain(network, chain, threshold)));
