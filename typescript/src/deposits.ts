@@ -6,7 +6,7 @@ import type { ChainReader } from "./chain.js";
 import { bytesToHex, decodeBytes, parseInteger, requireCondition } from "./encoding.js";
 import { comparePositions, decodeInclusion, type History, HistoryReader, type Position } from "./history.js";
 import { LatestStateReader } from "./latest.js";
-import { type ApiNode, RETRY_DELAY_MS, waitForDuration } from "./nodes.js";
+import { type ApiNode, linkSignal, RETRY_DELAY_MS, runWithTimeout, waitForDuration } from "./nodes.js";
 import { selectTransfers } from "./proof/block.js";
 import { readCommit } from "./proof/certificate.js";
 import type { ProvedCommit } from "./proof/epochs.js";
@@ -74,10 +74,6 @@ interface HistoryAttempt {
   readonly controller: AbortController;
   /** Resolves without a value after a failure. The blocks prove the same, and their query reports why no node serves the stream. */
   readonly histories: Promise<History[] | undefined>;
-}
-
-function linkSignal(controller: AbortController, signal?: AbortSignal): AbortSignal {
-  return signal ? AbortSignal.any([signal, controller.signal]) : controller.signal;
 }
 
 function isPrunedEverywhere(error: unknown): boolean {
@@ -234,8 +230,8 @@ export class DepositReader {
   async #readHistories(firstHeight: number, length: number, hedgeAtMs: number, signal: AbortSignal): Promise<History[]> {
     const [known, histories] = [this.#histories, [] as History[]];
     if (length > 1 && this.#finalHeight < firstHeight) {
-      const reader = new LatestStateReader(this.chain, this.#publicKeys[0]!, AbortSignal.any([signal, AbortSignal.timeout(FINAL_HEIGHT_TIMEOUT_MS)]));
-      this.#finalHeight = await reader.fetchLatestState().then(({ height }) => height, () => 0); // Without it, the page ends at the next state.
+      const latest = runWithTimeout(FINAL_HEIGHT_TIMEOUT_MS, signal, (signal) => new LatestStateReader(this.chain, this.#publicKeys[0]!, signal).fetchLatestState());
+      this.#finalHeight = await latest.then(({ height }) => height, () => 0); // Without it, the page ends at the next state.
     }
     if (length > 1 && firstHeight + length <= this.#finalHeight) this.#catchUpLength = 2 * length;
     const minEndHeight = Math.max(firstHeight, Math.min(firstHeight + length - 1, this.#finalHeight));

@@ -2,7 +2,7 @@
 import type { ChainReader } from "./chain.js";
 import { bytesToHex, parseInteger, requireCondition } from "./encoding.js";
 import { DEFAULT_THRESHOLD_PERCENT } from "./network.js";
-import { type ApiNode, CONFIRMATION_COUNT, RETRY_DELAY_MS, STRAGGLER_TIMEOUT_MS, waitForDuration } from "./nodes.js";
+import { type ApiNode, CONFIRMATION_COUNT, RETRY_DELAY_MS, runWithTimeout, STRAGGLER_TIMEOUT_MS, waitForDuration } from "./nodes.js";
 import { type AccountState, verifyAccountProof } from "./proof/account.js";
 
 /** The search for a report with a proof ends after this many nodes. */
@@ -61,9 +61,8 @@ export class LatestStateReader {
     }, { signal, initialCount: CONFIRMATION_COUNT, candidates: candidates.filter((node) => !reports.some((report) => report.node === node)) });
     await addReports(true, this.signal);
     if (reports.length < Math.min(candidates.length, CONFIRMATION_COUNT)) {
-      const timeout = AbortSignal.timeout(STRAGGLER_TIMEOUT_MS);
       // A node that does not respond at once is not responsive.
-      await addReports(false, this.signal ? AbortSignal.any([this.signal, timeout]) : timeout).catch(() => this.signal?.throwIfAborted());
+      await runWithTimeout(STRAGGLER_TIMEOUT_MS, this.signal, (signal) => addReports(false, signal)).catch(() => this.signal?.throwIfAborted());
     }
     return reports;
   }

@@ -54,6 +54,33 @@ export function waitForDuration(durationMs: number, signal?: AbortSignal): Promi
   });
 }
 
+/**
+ * Returns the signal of controller, which signal also aborts. The caller must abort controller in the end, which removes the listener.
+ * AbortSignal.any would leave an entry in a long-lived signal for each call on Node.js 20.
+ */
+export function linkSignal(controller: AbortController, signal?: AbortSignal): AbortSignal {
+  const forwardAbort = () => controller.abort(signal?.reason);
+  if (signal?.aborted) {
+    forwardAbort();
+  } else {
+    signal?.addEventListener("abort", forwardAbort, { once: true });
+    controller.signal.addEventListener("abort", () => signal?.removeEventListener("abort", forwardAbort), { once: true });
+  }
+  return controller.signal;
+}
+
+/** Calls action with a signal that aborts with signal, or after timeoutMs. */
+export async function runWithTimeout<Value>(timeoutMs: number, signal: AbortSignal | undefined, action: (signal: AbortSignal) => Promise<Value>): Promise<Value> {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(new DOMException(`no result within ${timeoutMs} ms`, "TimeoutError")), timeoutMs);
+  try {
+    return await action(linkSignal(controller, signal));
+  } finally {
+    clearTimeout(timer);
+    controller.abort();
+  }
+}
+
 function shuffleNodes(nodes: ApiNode[]): ApiNode[] {
   return nodes.map((node) => ({ node, rank: Math.random() })).sort((left, right) => left.rank - right.rank).map(({ node }) => node);
 }

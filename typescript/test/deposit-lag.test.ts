@@ -1,5 +1,6 @@
 // Deposit streams beside a node whose responses are valid, but slow and minimal.
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { test } from "node:test";
 
 import { Code, ConnectError } from "@connectrpc/connect";
@@ -91,6 +92,21 @@ test("blocks that lose time leave the link to the histories", async (context) =>
     },
   });
   assert.deepEqual(heights, [FIRST_HEIGHT + 1, FIRST_HEIGHT + 2, FIRST_HEIGHT + 3, FINAL_HEIGHT + 1]);
+});
+
+test("a stream leaves nothing in its signal, which still ends it", async (context) => {
+  // On Node.js 20, each call leaves an entry in its signals.
+  const combineSignals = context.mock.method(AbortSignal, "any");
+  for (const [addressCount, service] of [[101, serveBlocks(1, 0)], [1, serveNearestStates(0)]] as const) {
+    const [chain, controller, reason] = [createReader(service), new AbortController(), new Error("the caller has stopped")];
+    const addresses = Array.from({ length: addressCount }, () => formatAddress(chain.network, ACCOUNT_KEY));
+    const pages = new DepositReader(chain, 33, { addresses, from: { height: FIRST_HEIGHT, index: 0 }, signal: controller.signal }).streamPages();
+    while ((await pages.next()).value.next.height <= FINAL_HEIGHT) assert.equal(getEventListeners(controller.signal, "abort").length, 0);
+    const pending = pages.next();
+    controller.abort(reason);
+    await assert.rejects(pending, reason);
+    assert.ok(!combineSignals.mock.calls.some(({ arguments: [signals] }) => signals.includes(controller.signal)));
+  }
 });
 
 test("a change below the threshold hides no earlier block of a page", async () => {
