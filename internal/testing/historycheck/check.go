@@ -423,6 +423,8 @@ func (k *Checker) checkSubmitResult(call *Call, transfer *Transfer, result *Resu
 		}
 	}
 	if earlier := k.getAcceptingCall(call, id); result.Status == "refused" && earlier != nil && result.Reason != "invalid_signature" &&
+		// A change of its role opens the stores again, and the node readmits its transfers only once it is in service.
+		(result.Reason != "catching_up" || !k.hasEvent(call.Node, "role_change", earlier.Start, call.End)) &&
 		// Transfers from other nodes can spend the funds, and then the pool evicts this one.
 		k.Balances[transfer.Sender] >= hotBalance && transfer.Amount < hotBalance {
 		k.expect(false, "refused-after-accepted", call, "%.8s is refused with %s, but was accepted at %.3fs", id, result.Reason, earlier.End.Seconds())

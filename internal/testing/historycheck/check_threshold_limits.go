@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -24,6 +25,15 @@ func parseLimitingEpoch(response *Response) (epoch int) {
 		epoch, _ = strconv.Atoi(match[1])
 	}
 	return epoch
+}
+
+// getUnlimitedState returns the state that status would have with a later anchor. A node that has lost data reports
+// catching_up for good if a transition limits its own threshold, because its finalized_height may have fallen.
+func getUnlimitedState(status *Response) string {
+	if status.State != "catching_up" || !strings.HasPrefix(status.Reason, "finalized_height may be lower") || !limitingEpochPattern.MatchString(status.Reason) {
+		return status.State
+	}
+	return map[bool]string{true: "voting", false: "observing"}[status.IsVoting]
 }
 
 // verifyTransition returns the threshold of the transition to epoch, from the signatures of its certificates.

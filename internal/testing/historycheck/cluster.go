@@ -559,11 +559,11 @@ func (c *Cluster) waitUntilReady(timeout time.Duration, nodes ...*Node) (isReady
 	for _, node := range filterNodes(nodes, func(node *Node) bool { return !node.isBanned }) {
 		isVoting := func(home *Node) bool {
 			call := home.lastStatus.Load()
-			return call.Start > start && call.Response.State == "voting" && call.Response.SigningRole == "holder"
+			return call.Start > start && getUnlimitedState(&call.Response) == "voting" && call.Response.SigningRole == "holder"
 		}
 		if waitUntil(start+timeout-c.getTime(), func() bool {
 			call := node.lastStatus.Load()
-			return isVoting(node) || (call.Start > start && call.Response.State == "observing" &&
+			return isVoting(node) || (call.Start > start && getUnlimitedState(&call.Response) == "observing" &&
 				(call.Response.SigningRole == "" || (call.Response.SigningRole == "standby" && slices.ContainsFunc(c.listHomes(node), isVoting))))
 		}) {
 			node.hasLostState = false
