@@ -32,6 +32,8 @@ const (
 // migrations[i] converts version i+1 to version i+2.
 var migrations = [...]func(*Home) error{
 	(*Home).migrateBlocks,
+	// Version 3 converts no file. It adds blocks, log records and directories that 0.5.0 cannot read.
+	func(*Home) error { return nil },
 }
 
 // LatestVersion is the format that the stores open.
@@ -60,13 +62,28 @@ func (h *Home) Run() error {
 	for ; version < LatestVersion; version++ {
 		err := migrations[version-1](h)
 		if err == nil {
-			err = storage.WriteFile(h.FS, h.getPath(versionFileName), fmt.Appendln(nil, version+1))
+			err = h.writeVersion(version + 1)
 		}
 		if err != nil {
 			return fmt.Errorf("migrate %s to format version %d: %w", h.DataDirectory, version+1, err)
 		}
 	}
 	return nil
+}
+
+// writeVersion overwrites an existing version file in place if the disk is full, because an archive can prune only after the migration.
+func (h *Home) writeVersion(version int) error {
+	path, content := h.getPath(versionFileName), fmt.Appendln(nil, version)
+	err := storage.WriteFile(h.FS, path, content)
+	if !storage.IsDiskFull(err) {
+		return err
+	}
+	file, openErr := h.FS.Open(path)
+	if openErr != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // IsDue reports whether Run would change the home.

@@ -21,6 +21,23 @@ func TestCurrentHomeIsNotWritten(t *testing.T) {
 	}
 }
 
+// Release 0.5.0 writes format version 2, and refuses a higher one.
+func TestFormatVersionRisesAboveThatOfRelease050(t *testing.T) {
+	for _, isDiskFull := range []bool{false, true} {
+		h := newTestHome(t, 1, newTestFrames(t).Chain, nil)
+		testutil.RequireNoError(t, h.Run())
+		h.writeFile(versionFileName, []byte("2\n"))
+		if isDiskFull {
+			h.fileSystem.SetCapacity(h.fileSystem.GetUsage())
+		}
+		testutil.RequireNoError(t, h.Run())
+		h.fileSystem.Crash()
+		if version, err := h.readVersion(); version <= 2 || err != nil {
+			t.Errorf("isDiskFull is %t: format version is %d with error %v, expected above 2", isDiskFull, version, err)
+		}
+	}
+}
+
 func TestUnknownVersionIsRefused(t *testing.T) {
 	h := newTestHome(t, 1, newTestFrames(t).Chain, nil)
 	for content, expected := range map[string]string{fmt.Sprintln(LatestVersion + 1): "run the release that wrote", "": "remove the file", "0": "remove the file"} {
