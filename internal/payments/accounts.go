@@ -11,6 +11,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/ledger"
+	"github.com/bulrush-network/bulrush/internal/payments/mempool"
 	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 )
@@ -34,6 +35,9 @@ func (s *Service) GetAccount(ctx context.Context, address chain.PublicKey) (api.
 	}, nil
 }
 
+// GetOwnThreshold implements api.DataBackend.
+func (s *Service) GetOwnThreshold() chain.Percent { return s.getOwnThreshold(s.report.Load()) }
+
 // getOwnThreshold returns the node's threshold. No validator signs after a halt, so it is then at most that of the last block.
 func (s *Service) getOwnThreshold(current *report) chain.Percent {
 	if current.hasLastBlock {
@@ -45,7 +49,7 @@ func (s *Service) getOwnThreshold(current *report) chain.Percent {
 // waitForOwnThreshold waits for at most briefTimeout until height is final at the node's threshold.
 func (s *Service) waitForOwnThreshold(ctx context.Context, height chain.Height) error {
 	err := waitWithTimeout(ctx, errThresholdNotReached, func(ctx context.Context) error {
-		return s.WaitUntilFinal(api.WithVerifiesProofs(ctx, false), height, s.getOwnThreshold(s.report.Load()))
+		return s.WaitUntilFinal(api.WithVerifiesProofs(ctx, false), height, s.GetOwnThreshold())
 	})
 	switch {
 	case errors.Is(err, membership.ErrThresholdUnreachable):
@@ -126,8 +130,7 @@ func (s *Service) proveNearestStates(states []ledger.ProvableState, address chai
 func (s *Service) translateLedgerError(err error) error {
 	switch {
 	case errors.Is(err, ledger.ErrClosed), errors.Is(err, ledger.ErrCorrupt):
-		// A damaged ledger executes no further block.
-		return &api.UnavailableError{Reason: api.ReasonHalted}
+		return &api.UnavailableError{Reason: mempool.GetLedgerFailureReason(err)}
 	case !errors.Is(err, ledger.ErrProofUnavailable):
 		return err
 	case !s.store.GetLastCommit().IsExtended:

@@ -49,11 +49,10 @@ func TestLoweredFeeIsAcceptedBeforeTheFirstBlockOfItsEpoch(t *testing.T) {
 	pending.expectResult(api.StatusFinal, "")
 }
 
-func TestOnlyAClosedOrDamagedLedgerIsCalledHalted(t *testing.T) {
+func TestOnlyAClosedLedgerIsCalledHalted(t *testing.T) {
 	node := newStartedNode(t)
-	for _, err := range []error{ledger.ErrClosed, fmt.Errorf("read: %w", ledger.ErrCorrupt)} {
-		checkUnavailable(t, node.translateLedgerError(err), api.ReasonHalted)
-	}
+	checkUnavailable(t, node.translateLedgerError(ledger.ErrClosed), api.ReasonHalted)
+	checkUnavailable(t, node.translateLedgerError(fmt.Errorf("read: %w", ledger.ErrCorrupt)), api.ReasonCatchingUp)
 	oversized := errors.New("the proof has 2000000 bytes, expected at most 1048576")
 	if err := node.translateLedgerError(oversized); !errors.Is(err, oversized) || errors.As(err, new(*api.UnavailableError)) {
 		t.Errorf("the error is %v, expected %v", err, oversized)

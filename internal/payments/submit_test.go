@@ -112,7 +112,7 @@ func TestNodeWithADamagedLedgerDoesNotRefuseAPaidTransfer(t *testing.T) {
 		t.Fatal("the ledger has not detected the truncation")
 	}
 	node.submitTransfers(33, paid).expectResult(api.StatusFinal, "")
-	node.submitTransfers(33, pooltest.NewTransfer(2, 0, 1, 0)).expectResult(api.StatusRefused, api.ReasonHalted)
+	node.submitTransfers(33, pooltest.NewTransfer(2, 0, 1, 0)).expectResult(api.StatusRefused, api.ReasonCatchingUp)
 }
 
 // In virtual time, the rebuild of the index cannot exceed briefTimeout.

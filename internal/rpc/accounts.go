@@ -96,7 +96,7 @@ func (s *service) GetAccountProofs(
 		return nil, err
 	}
 	height := chain.Height(request.Msg.GetHeight())
-	if err := s.waitForHeight(ctx, height, s.backend.GetStatus().Threshold); err != nil {
+	if err := s.waitForHeight(ctx, height, s.backend.GetOwnThreshold()); err != nil {
 		return nil, err
 	}
 	earlier, later, err := s.backend.ProveEnclosingStates(ctx, address, height)

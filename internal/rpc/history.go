@@ -26,7 +26,7 @@ func (s *service) ListAccountTransfers(
 		limitErr = fmt.Errorf("limit is %d, expected at most %d", query.Limit, api.MaxHistoryLimit)
 	}
 	var addressErr, thresholdErr error
-	query.Threshold, thresholdErr = parseThreshold(cmp.Or(request.Msg.GetThresholdPercent(), uint32(s.backend.GetStatus().Threshold)))
+	query.Threshold, thresholdErr = parseThreshold(cmp.Or(request.Msg.GetThresholdPercent(), uint32(s.backend.GetOwnThreshold())))
 	query.Address, _, addressErr = convert.ParseAddress(s.network.ChainID, request.Msg.GetAddress(), "address")
 	if err := checkArguments(limitErr, addressErr, thresholdErr); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -141,9 +142,17 @@ func (a *admission) readAccounts() {
 	// FindAccounts reports a failure as a lack of accounts.
 	if a.accounts[0].SenderIndex == ledger.NoAccount {
 		if _, err := config.Ledger.GetAccount(a.transfers[0].Sender); err != nil {
-			a.ledgerReason = api.ReasonHalted
+			a.ledgerReason = GetLedgerFailureReason(err)
 		}
 	}
+}
+
+// GetLedgerFailureReason returns the reason for an error of a closed or damaged ledger. The node rebuilds a damaged one.
+func GetLedgerFailureReason(err error) api.Reason {
+	if errors.Is(err, ledger.ErrCorrupt) {
+		return api.ReasonCatchingUp
+	}
+	return api.ReasonHalted
 }
 
 func (a *admission) refuseUndecided(reason api.Reason) {

@@ -72,6 +72,8 @@ type DataBackend interface {
 	// of one of addresses. They include each height that the node has lost. last must be final.
 	ListActiveHeights(ctx context.Context, addresses []chain.PublicKey, first, last chain.Height, limit int) []chain.Height
 
+	// GetOwnThreshold returns the threshold of reads that name none: the node's, or after a halt at most that of the last block.
+	GetOwnThreshold() chain.Percent
 	// GetFinalHeight returns the highest block that is final at threshold, from the node's anchor.
 	GetFinalHeight(threshold chain.Percent) chain.Height
 	// GetFinalHeightForCaller is GetFinalHeight, but depends on VerifiesProofs(ctx), as all other methods with a threshold do.

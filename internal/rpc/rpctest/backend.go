@@ -123,6 +123,9 @@ func (c *Chain) LookupTransfer(_ context.Context, id chain.Hash, threshold chain
 // WaitForNewBlocks implements api.Backend. The chain is always current.
 func (c *Chain) WaitForNewBlocks(context.Context) error { return nil }
 
+// GetOwnThreshold implements api.Backend.
+func (c *Chain) GetOwnThreshold() chain.Percent { return c.GetStatus().Threshold }
+
 // GetFinalHeight implements api.Backend.
 func (c *Chain) GetFinalHeight(threshold chain.Percent) chain.Height {
 	if threshold > Threshold {
