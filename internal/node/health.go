@@ -71,6 +71,9 @@ func (n *node) checkArchive(ctx context.Context) (isComplete bool, text string) 
 	if missing := n.payments.ListMissingStates(); len(missing) != 0 {
 		return false, fmt.Sprintf("the archive lacks the account states at heights %s; it rebuilds them if it has the blocks before them", missing)
 	}
+	if n.payments.HasIndexGap() {
+		return false, "the archive is indexing its earlier blocks"
+	}
 	return n.checkReadiness(ctx)
 }
 

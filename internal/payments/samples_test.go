@@ -254,16 +254,9 @@ func TestRebuildSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 func startRangeArchive(t *testing.T) (archive *durableArchive, firstHeight chain.Height) {
 	archive, firstHeight = newDurableArchive(t), blocksPerDay+10
 	archive.appendBusyBlocks(3 * blocksPerDay)
-	archive.checkError(archive.config.Ledger.Flush())
-	var records []*blockstore.Record
-	for height := firstHeight; height <= 3*blocksPerDay; height++ {
-		record, err := archive.store.ReadRecord(height)
-		archive.checkError(err)
-		records = append(records, record)
-	}
 	archive.heights.First = firstHeight
+	records := archive.removeBlocks(firstHeight)
 	archive.restartWithout(ledgerDirectory, "head-000000000000000000[0-4]?")
-	archive.restartWithout("/blocks", "*")
 	archive.checkError(archive.store.Prepend(records))
 	return archive, firstHeight
 }

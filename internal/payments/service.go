@@ -122,6 +122,8 @@ type Service struct {
 	// sampleStore is nil unless the node is an archive. sampleWriter takes the blocks of Execute.
 	sampleStore  *samplestore.Store
 	sampleWriter *samplestore.Writer
+	// damagedStartHeights has as keys the heights of the stored states from which a rebuild fails.
+	damagedStartHeights sync.Map
 	// prunedGaps are the gaps of the block store at the last pruning of those two.
 	prunedGaps  atomic.Pointer[chain.HeightRanges]
 	settlements *settlementQueue
@@ -286,6 +288,12 @@ func (s *Service) forEachIndex(visit func(index *blockindex.Index)) {
 			visit(index)
 		}
 	}
+}
+
+// HasIndexGap reports whether an index lacks earlier blocks of the store, so that a look-up or a history can fail.
+func (s *Service) HasIndexGap() (hasGap bool) {
+	s.forEachIndex(func(index *blockindex.Index) { hasGap = hasGap || index.HasGap() })
+	return hasGap
 }
 
 // Close responds to every waiting client with unknown and closes the indexes. It

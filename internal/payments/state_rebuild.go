@@ -22,12 +22,15 @@ const (
 	// rebuildCheckInterval is the time between two searches for missing states. Failures double it, up to maxRebuildDelay.
 	rebuildCheckInterval = 500 * time.Millisecond
 	maxRebuildDelay      = 10 * time.Minute
+	// maxStartFailures is the number of damaged second ledgers after which their start state counts as damaged.
+	// The first failure can be damage to the second ledger alone.
+	maxStartFailures = 2
 )
 
 var errOtherCommit = errors.New("the result differs from the stored commit")
 
 // ListMissingStates returns the heights of the archive's range whose samples are missing, and the block after a missing
-// activation state. It omits the samples that only blocks below the range could rebuild.
+// activation state. It omits the samples that only blocks below the range, or a damaged state, could rebuild.
 func (s *Service) ListMissingStates() chain.HeightRanges {
 	activationHeight, isActivated := s.config.Ledger.GetActivationHeight()
 	if s.sampleStore == nil || !isActivated {
@@ -56,6 +59,9 @@ type rebuildPlan struct {
 // planRebuild returns the plan for the lowest part of gap that needs none of missingBlocks.
 func (s *Service) planRebuild(gap chain.HeightRange, missingBlocks chain.HeightRanges) (plan rebuildPlan, found bool) {
 	for _, start := range s.config.Ledger.ListReplayStarts() {
+		if _, isDamaged := s.damagedStartHeights.Load(start.Height); isDamaged {
+			continue
+		}
 		heights := chain.HeightRange{First: max(gap.First, start.FirstSampleHeight), Last: gap.Last}
 		if found && heights.First > plan.heights.First {
 			break
@@ -101,12 +107,16 @@ type stateRebuild struct {
 	// past is nil between rebuilds. hasFiles is false if directory is known to be empty.
 	past     *ledger.Ledger
 	hasFiles bool
-	// startsAtGenesis is set after a failure that a damaged start state may have caused.
-	startsAtGenesis bool
+	// startHeight is that of the last plan. failureCounts has, by start height, the failures that a damaged start state may have caused.
+	startHeight   chain.Height
+	failureCounts map[chain.Height]int
 }
 
 func (s *Service) newStateRebuild() *stateRebuild {
-	return &stateRebuild{Service: s, directory: filepath.Join(s.config.Directory, pastLedgerDirectory), writer: s.sampleStore.NewWriter(), hasFiles: true}
+	return &stateRebuild{
+		Service: s, directory: filepath.Join(s.config.Directory, pastLedgerDirectory), writer: s.sampleStore.NewWriter(),
+		hasFiles: true, failureCounts: map[chain.Height]int{},
+	}
 }
 
 // rebuildMissingStates returns once no state is missing, or each needs a block that the store lacks.
@@ -117,7 +127,7 @@ func (r *stateRebuild) rebuildMissingStates(ctx context.Context) error {
 			if r.past != nil {
 				r.config.Logger.Info("rebuilt the archive's past states", "height", r.past.GetLastCommit().Height)
 			}
-			r.startsAtGenesis = false
+			clear(r.failureCounts)
 			return r.removeLedger()
 		}
 		plan, found := rebuildPlan{}, false
@@ -137,9 +147,7 @@ func (r *stateRebuild) rebuildMissingStates(ctx context.Context) error {
 
 func (r *stateRebuild) executePlan(ctx context.Context, plan rebuildPlan) (err error) {
 	gap, starts := plan.heights, chain.HeightRange{First: plan.startHeight, Last: plan.heights.First - 1}
-	if r.startsAtGenesis && len(r.store.ListGaps().Clip(1, gap.First)) == 0 {
-		starts.First = 0
-	}
+	r.startHeight = plan.startHeight
 	if r.past == nil || r.past.GetLastCommit().Height < starts.First || r.past.GetLastCommit().Height > starts.Last {
 		r.closeLedger()
 		r.hasFiles = true
@@ -187,13 +195,18 @@ func (r *stateRebuild) executeNextBlock(ctx context.Context, firstMissingHeight 
 	return nil
 }
 
-// recoverFromError keeps the progress, unless cause shows that the second ledger is unusable.
+// recoverFromError keeps the progress, unless cause shows that the second ledger is unusable, or that the node needs its disk space.
 func (r *stateRebuild) recoverFromError(cause error) error {
 	r.closeLedger()
-	if !errors.Is(cause, ledger.ErrCorrupt) && !errors.Is(cause, ledger.ErrProofUnavailable) && !errors.Is(cause, errOtherCommit) {
+	switch {
+	case errors.Is(cause, ledger.ErrCorrupt), errors.Is(cause, errOtherCommit):
+		if r.failureCounts[r.startHeight]++; r.startHeight != 0 && r.failureCounts[r.startHeight] >= maxStartFailures {
+			r.damagedStartHeights.Store(r.startHeight, struct{}{})
+			r.config.Logger.Warn("a stored state is damaged, so the rebuild starts at another one", "height", r.startHeight)
+		}
+	case !errors.Is(cause, ledger.ErrProofUnavailable) && !storage.IsDiskFull(cause):
 		return nil
 	}
-	r.startsAtGenesis = !errors.Is(cause, ledger.ErrProofUnavailable)
 	return r.removeLedger()
 }
 

@@ -214,6 +214,15 @@ func (x *Index) findGap(stored chain.HeightRanges) (heightRange, bool) {
 	return heightRange{}, false
 }
 
+// HasGap reports whether a stored block below the latest ones is not indexed yet.
+func (x *Index) HasGap() bool {
+	stored := x.config.ListRanges()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	_, hasGap := x.findGap(stored)
+	return hasGap
+}
+
 // isCovered reports whether every block of stored is indexed. It requires the lock.
 func (x *Index) isCovered(stored chain.HeightRanges) bool {
 	_, hasGap := x.findGap(stored)

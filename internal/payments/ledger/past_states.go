@@ -129,7 +129,9 @@ func (d *directory) copyFilePrefix(ctx context.Context, name string, size int, t
 	buffer := make([]byte, min(size, stepSize))
 	for offset := 0; offset < size; offset += stepSize {
 		part := buffer[:min(stepSize, size-offset)]
-		if _, err := io.ReadFull(io.NewSectionReader(source, int64(offset), int64(len(part))), part); err != nil {
+		if _, err := io.ReadFull(io.NewSectionReader(source, int64(offset), int64(len(part))), part); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return fmt.Errorf("%w: %s has fewer than %d bytes", ErrCorrupt, name, size)
+		} else if err != nil {
 			return fmt.Errorf("read %s: %w", name, err)
 		}
 		if _, err := destination.WriteAt(part, int64(offset)); err != nil || ctx.Err() != nil {
