@@ -11,3 +11,4 @@
 **Test.** `TestPacedFloodersDoNotGetABusyPeerDisconnected`.
 
 **Limit.** A node sees only counts. Flooders that begin just before an honest peer's burst have each drawn less than it, and together can still empty the reserve.
+In `TestKnownIssueNewFloodersGetABusyPeerDisconnected`, 99 of them start 2 s earlier, and the honest peer is disconnected after 2.5 s.

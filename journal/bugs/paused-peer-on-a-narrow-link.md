@@ -31,3 +31,4 @@ The range then passes to another peer with a new timeout, and polls avoid the pa
 **Cost.** One small request and response per range. A late response of the paused peer is discarded.
 
 **Limit.** Each paused peer still costs about half a second, and a probe can have taken 2 of the 4 s. No timeout can serve every number of peers that pause just as they are asked.
+`TestLongKnownIssuePausedPeersInterruptAFollowerOnANarrowLink` runs the two seeds.

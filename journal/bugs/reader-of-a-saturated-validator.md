@@ -15,3 +15,5 @@ In the last three, the node itself was behind, and was repeatedly `catching_up`.
 A bulk call was waiting for its budget at the end of each run. That budget is 3.75% of a busy validator, and counts elapsed time, so it [yields to consensus](../decisions/api-budget.md) on a saturated core.
 
 **No change.** A larger budget would come from the rounds that the validator already misses. A stream with a second node leaves the slow one after 2 s, and the manual says to serve readers from an observer.
+
+**Test.** `TestKnownIssueReaderOfASaturatedValidatorFallsBehind` models the budget in virtual time. Steps that take five times their CPU time leave a reader 20 s behind after 600 blocks.

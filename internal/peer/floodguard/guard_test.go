@@ -1,10 +1,12 @@
 package floodguard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // countFlooders lets each of peerCount peers send rate messages a second for 10 s, and returns how many are flooders.
@@ -71,6 +73,30 @@ func TestPacedFloodersDoNotGetABusyPeerDisconnected(t *testing.T) {
 			}
 		}
 	}
+}
+
+// findBusyPeerDisconnection returns an error if a peer with a burst of 50 packets a second for 10 s is disconnected.
+// flooderCount peers start to send 10 packets a second 2 s before it.
+func findBusyPeerDisconnection(flooderCount transport.PeerID) error {
+	const floodStart, burstStart, burstEnd = time.Minute, time.Minute + 2*time.Second, time.Minute + 12*time.Second
+	var guard Guard
+	guard.SetValidatorCount(300)
+	for now := floodStart; now < burstEnd; now += packetInterval {
+		for peer := range flooderCount {
+			if (now+time.Duration(peer)*packetInterval)%(time.Second/10) == 0 {
+				_ = guard.RecordMessage(now, peer) // Only the result of the busy peer is checked.
+			}
+		}
+		if now >= burstStart && now%(time.Second/50) == 0 && guard.RecordMessage(now, flooderCount) != nil {
+			return fmt.Errorf("the busy peer is disconnected after %s beside %d flooders", now-burstStart, flooderCount)
+		}
+	}
+	return nil
+}
+
+func TestKnownIssueNewFloodersGetABusyPeerDisconnected(t *testing.T) {
+	testutil.RequireNoError(t, findBusyPeerDisconnection(0))
+	testutil.ExpectFailure(t, "each flooder has drawn less of the reserve than the honest burst", func() error { return findBusyPeerDisconnection(99) })
 }
 
 func TestBacklogCountsAsOnePacket(t *testing.T) {

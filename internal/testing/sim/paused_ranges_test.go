@@ -10,6 +10,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/peer/transport"
 	"github.com/bulrush-network/bulrush/internal/replica"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
+	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // The peer of a range is paused as the request leaves, and so are those of the next two attempts.
@@ -18,12 +19,24 @@ func TestPausedPeersDoNotInterruptAFollowerOnANarrowLink(t *testing.T) {
 	for seed := range cmp.Or(*narrowLinkSeedCount, 1) {
 		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
 			t.Parallel()
-			checkServiceBesidePausedPeers(t, seed+1)
+			testutil.RequireNoError(t, checkServiceBesidePausedPeers(t, seed+1))
 		})
 	}
 }
 
-func checkServiceBesidePausedPeers(t *testing.T, seed uint64) {
+// Seeds 15 and 16 are those of the first 24 with an interruption.
+func TestLongKnownIssuePausedPeersInterruptAFollowerOnANarrowLink(t *testing.T) {
+	t.Parallel()
+	testutil.RequireLongTests(t)
+	testutil.ExpectFailure(t, "each paused peer delays a range by about half a second", func() error {
+		if err := checkServiceBesidePausedPeers(t, 15); err != nil {
+			return err
+		}
+		return checkServiceBesidePausedPeers(t, 16)
+	})
+}
+
+func checkServiceBesidePausedPeers(t *testing.T, seed uint64) error {
 	const faultTime, end, rangeRequestKind = 65 * time.Second, 75 * time.Second, transport.FirstCatchUpRequestKind + 2
 	scenario := newSlowLinkScenario(11, end)
 	scenario.Seed = seed
@@ -56,6 +69,7 @@ func checkServiceBesidePausedPeers(t *testing.T, seed uint64) {
 	}
 	requireFault(t, runChecked(t, scenario), FaultPause)
 	if unreadyDuration != 0 {
-		t.Errorf("validator 0 was catching up for %s after %d pauses, expected 0", unreadyDuration, pausedCount)
+		return fmt.Errorf("validator 0 was catching up for %s after %d pauses, expected 0", unreadyDuration, pausedCount)
 	}
+	return nil
 }
