@@ -163,6 +163,10 @@ type Attacker struct {
 	// bulkPayloads holds the payload responses that wait for the hooks, which run only on the replica's goroutine.
 	bulkPayloads     []delayedMessage
 	bulkPayloadMutex sync.Mutex
+	// deferredBans holds the peers that the replica has banned. restoreCount counts its restores since the last executed block.
+	deferredBans []transport.PeerID
+	banMutex     sync.Mutex
+	restoreCount atomic.Int32
 
 	transport transport.Transport
 	process   transport.Process

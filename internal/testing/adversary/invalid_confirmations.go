@@ -32,8 +32,8 @@ func (i *invalidConfirmations) interceptSend(peer transport.PeerID, encoded []by
 	if encoded[0] != wire.KindUnits || own == nil {
 		return false
 	}
-	// A replacement is a fork, so it would get the attacker disconnected before both_forms has sent anything.
-	if slices.Contains(i.config.Behaviors, "both_forms") && i.config.Stats.GetActionCount("both_forms") == 0 {
+	// A replacement is a fork, so it would get the attacker disconnected before its first behavior has acted.
+	if first := i.config.Behaviors[0]; first != "invalid_confirmations" && i.config.Stats.GetActionCount(first) == 0 {
 		return false
 	}
 	if own != i.lastUnit {

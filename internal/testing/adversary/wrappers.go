@@ -9,6 +9,8 @@ import (
 	"github.com/bulrush-network/bulrush/internal/replica/application"
 )
 
+const maxRestoreAttempts = 5
+
 // WrapTransport returns the transport that the honest replica uses.
 func (a *Attacker) WrapTransport(inner transport.Transport) transport.Transport {
 	a.transport = inner
@@ -61,8 +63,12 @@ func (wrappedTransport) Penalize(transport.PeerID, error) {}
 // PauseReading does nothing.
 func (wrappedTransport) PauseReading(transport.PeerID, time.Duration) {}
 
-// BanPeer does nothing.
-func (wrappedTransport) BanPeer(transport.PeerID) {}
+// BanPeer only records peer, for BeginRestore.
+func (t wrappedTransport) BanPeer(peer transport.PeerID) {
+	t.attacker.banMutex.Lock()
+	defer t.attacker.banMutex.Unlock()
+	t.attacker.deferredBans = append(t.attacker.deferredBans, peer)
+}
 
 // WrapApplication returns the application that the honest replica uses.
 func (a *Attacker) WrapApplication(inner application.Application) application.Application {
@@ -74,7 +80,23 @@ type wrappedApplication struct {
 	attacker *Attacker
 }
 
+// BeginRestore disconnects the exposed attackers after maxRestoreAttempts restores without an executed block.
+// Requests to their halted replicas can delay each restore until its snapshot has expired, and the attack would never start.
+func (w wrappedApplication) BeginRestore(height chain.Height, root chain.Hash, manifest []byte) (application.Restorer, error) {
+	if attacker := w.attacker; attacker.restoreCount.Add(1) > maxRestoreAttempts {
+		attacker.banMutex.Lock()
+		peers := attacker.deferredBans
+		attacker.deferredBans = nil
+		attacker.banMutex.Unlock()
+		for _, peer := range peers {
+			attacker.transport.BanPeer(peer)
+		}
+	}
+	return w.Application.BeginRestore(height, root, manifest)
+}
+
 func (w wrappedApplication) PublishExecution(commit *chain.Commit, payload application.Payload, outcomes []byte) {
+	w.attacker.restoreCount.Store(0)
 	if len(payload.GetBytes()) != 0 {
 		w.attacker.lastPayload = payload
 	}
