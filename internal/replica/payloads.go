@@ -251,7 +251,8 @@ func (r *Replica) completeCheck(check payloadCheck) {
 	switch {
 	case entry.citation != nil && r.completeJoin(entry, err):
 	case err == nil && entry.isLogged:
-		if entry.payload = check.payload; entry.provenCommit != nil {
+		entry.payload = check.payload
+		if entry.provenCommit != nil {
 			entry.payload.AdoptCommit(entry.provenCommit)
 		}
 	case err == nil:
