@@ -137,6 +137,19 @@ func TestUnreadResponsesAreChargedAndBounded(t *testing.T) {
 	}
 }
 
+// resettingClient resets a stream when its context ends. The HTTP/2 transport does not notice a cancellation while it waits
+// for flow control or request data, and CloseResponse can miss a response that arrives at that moment.
+type resettingClient struct{ *http.Client }
+
+func (c resettingClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.Client.Do(request)
+	if err == nil {
+		body := response.Body
+		context.AfterFunc(request.Context(), func() { _ = body.Close() })
+	}
+	return response, err
+}
+
 func TestUnreadSubmissionResultsAreBounded(t *testing.T) {
 	ledger := rpctest.NewChain(t, "test")
 	server := ledger.StartServer(t, rpc.Config{
@@ -145,8 +158,7 @@ func TestUnreadSubmissionResultsAreBounded(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	const streamCount = 16
 	for range streamCount {
-		stream := newGRPCClient(t, server).SubmitStream(ctx)
-		// The HTTP/2 transport does not notice a cancellation while it waits for flow control or request data.
+		stream := bulrushv1connect.NewBulrushServiceClient(resettingClient{newHTTP2Client(t)}, server.URL, connect.WithGRPC()).SubmitStream(ctx)
 		context.AfterFunc(ctx, func() { _, _ = stream.CloseRequest(), stream.CloseResponse() })
 		go func() {
 			message := &bulrushv1.SubmitStreamRequest{Transfers: packCopies(api.MaxSubmitCount)}
