@@ -5,7 +5,7 @@
 **Cause.** The preimage of the state root lists every account that changed in up to 1.5 snapshot intervals, in 20 bytes, and every created one in 36 more. All of it was in the heap.
 The interval counts blocks, so nothing bounded that size, and near the memory limit the collector hardly stopped. Uniform traffic on a large ledger had the same effect.
 
-**Fix.** Nearly all those entries are in the 128 runs of the last level, of which a block rewrites one. A run of 128 KiB or more now goes to a mapped file without a name, and is copied back with a checksum for a block, a proof or a flush.
+**Fix.** Nearly all those entries are in the 128 runs of the last level, of which a block rewrites one. A run of 128 KiB or more ([later 32 KiB](memory-of-an-overload.md)) now goes to a mapped file without a name, and is copied back with a checksum for a block, a proof or a flush.
 The file is never synced, since a start reads the levels from the ledger's state. It ends when the collector finds the run unreachable. If it cannot be written, the run stays in the heap.
 
 Keeping only the index of a created account, and reading its address from the table, would have saved 32 of 56 bytes but set no bound. The files that a flush writes could not serve either, because half of the runs change between two flushes.

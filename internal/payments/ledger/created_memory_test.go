@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,10 +14,13 @@ import (
 	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
-// The blocks are those of 15,000 new accounts a second, and the ledger stores runs from its default size on.
-func TestBurstOfCreatedAccountsLeavesTheHeapWithTheDefaultLimits(t *testing.T) {
-	// docs/ledger.md states documentedSize bytes per recently changed account.
-	const interval, accountsPerBlock, documentedSize = 1024, 1500, 22
+// The blocks of a burst are those of 15,000 new accounts a second.
+const burstBlockCount, burstAccountsPerBlock = 1024, 1500
+
+// measureBurstHeap returns the bytes of recent changes that are in the heap after every 64th block
+// of a snapshot interval. The ledger stores runs from its default size on.
+func measureBurstHeap(t *testing.T) (heapSizes []int) {
+	const interval, accountsPerBlock = burstBlockCount, burstAccountsPerBlock
 	l := openLargeLedger(t, 10, interval)
 	loadedSize := 0
 	changes := accountproof.NewChanges(&accountproof.Summary{}).WithStore(func(entries []byte) accountproof.RunLoader {
@@ -42,16 +46,36 @@ func TestBurstOfCreatedAccountsLeavesTheHeapWithTheDefaultLimits(t *testing.T) {
 		var err error
 		changes, err = changes.AddBlockWithStore(&chain.Commit{Height: chain.Height(number + 1)}, interval, &block)
 		testutil.RequireNoError(t, err)
-	}
-	loadedSize = 0
-	for depth := range accountproof.LevelCount {
-		created, changed := changes.ListEntries(depth)
-		for _, loadRun := range append(created, changed...) {
-			_, err := loadRun()
-			testutil.RequireNoError(t, err)
+		if (number+1)%64 != 0 {
+			continue
 		}
+		loadedSize = 0
+		for depth := range accountproof.LevelCount {
+			created, changed := changes.ListEntries(depth)
+			for _, loadRun := range append(created, changed...) {
+				_, err := loadRun()
+				testutil.RequireNoError(t, err)
+			}
+		}
+		heapSizes = append(heapSizes, getLevelBytes(changes)-loadedSize)
 	}
-	size := (getLevelBytes(changes) - loadedSize) / (interval * accountsPerBlock)
+	return heapSizes
+}
+
+// The peak is in the middle of the interval, before the runs are large enough to be stored. A flush retains an earlier version, which doubles it.
+func TestRecentChangesOfABurstStayWithinTheirHeapBudget(t *testing.T) {
+	const maxHeapSize = 12 << 20
+	peakSize := slices.Max(measureBurstHeap(t))
+	if t.Logf("at most %d bytes are in the heap", peakSize); peakSize > maxHeapSize {
+		t.Errorf("the recent changes hold %d bytes of heap, expected at most %d", peakSize, maxHeapSize)
+	}
+}
+
+func TestBurstOfCreatedAccountsLeavesTheHeapWithTheDefaultLimits(t *testing.T) {
+	// docs/ledger.md states documentedSize bytes per recently changed account.
+	const documentedSize = 22
+	heapSizes := measureBurstHeap(t)
+	size := heapSizes[len(heapSizes)-1] / (burstBlockCount * burstAccountsPerBlock)
 	if t.Logf("%d bytes per account are in the heap", size); size > documentedSize {
 		t.Errorf("the heap holds %d bytes per account, expected at most %d", size, documentedSize)
 	}

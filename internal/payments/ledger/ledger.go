@@ -85,7 +85,7 @@ func getDefaultLimits() limits {
 		deltaPercent: 25, mergeRatio: 3, sortAccounts: 1 << 20, maxPatchSize: 32 << 10,
 		overlayWeight: 400_000, overlayEntries: 1_000_000, overlayBlocks: 4096,
 		minEarlyFlushEntries: 100_000, earlyFlushBytesPerEntry: 64,
-		minStoredRunSize: 128 << 10, maxFlushJitter: 30 * time.Millisecond,
+		minStoredRunSize: 32 << 10, maxFlushJitter: 30 * time.Millisecond,
 	}
 }
 
