@@ -333,10 +333,13 @@ func (m *Machine) advanceWithoutLease(now time.Duration, isDisplaced bool) {
 }
 
 // isHolderSilent needs both limits: blocks can take milliseconds, and in a stall every validator is silent.
+// The time is that of the latest certificate, because the blocks from before a stall can arrive after the holder's last unit.
+// No block is certified without a key that is in every quorum, so its holder is never silent.
 func (m *Machine) isHolderSilent(now time.Duration) bool {
 	hasBegun := m.foreignUnit != nil && m.foreignUnit.era >= m.getLease().FirstEra
-	return (hasBegun || m.timers.firstUnit.hasExpired(now)) &&
-		now >= m.holderActivity.time+silenceTimeout && m.progress.height >= m.holderActivity.height+silenceBlockCount
+	validators := m.config.Network.Validators
+	return (hasBegun || m.timers.firstUnit.hasExpired(now)) && validators.IsQuorum(validators.TotalWeight-validators.Weights[m.config.Self]) &&
+		m.progress.time >= m.holderActivity.time+silenceTimeout && m.progress.height >= m.holderActivity.height+silenceBlockCount
 }
 
 func (m *Machine) repeatRequest(now time.Duration) {
