@@ -117,8 +117,15 @@ func (c *Client) HasAccounts(ctx context.Context, addresses []Address) ([]bool, 
 	return exists, cmp.Or(err, reads.Wait())
 }
 
+// findLatestState also fetches the epoch that decides the spendable balance, since a snapshot can precede the anchor.
 func (c *Client) findLatestState(ctx context.Context, address Address) (latestReport, error) {
-	return c.findLatestReport(ctx, latestQuery{address: address, withProof: true, nodeCount: confirmationCount})
+	latest, staleErr := c.findLatestReport(ctx, latestQuery{address: address, withProof: true, nodeCount: confirmationCount})
+	if latest.source != nil {
+		if err := c.fetchEarlierEpochs(ctx, nil, latest.state.Height+1); err != nil {
+			return latestReport{}, err
+		}
+	}
+	return latest, staleErr
 }
 
 // GetAccount is Client.GetAccount with the genesis of FetchNetwork, so it trusts most of the responding nodes.

@@ -15,6 +15,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/payments/proof"
+	"github.com/bulrush-network/bulrush/internal/payments/proof/accountproof/accountprooftest"
 	"github.com/bulrush-network/bulrush/internal/payments/transfer"
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
@@ -77,9 +78,7 @@ func (b *anchorVectorBuilder) addReceipts() {
 	b.addVector("anchored receipt", 33, anchored, nil, "second", "third")
 	b.addVector("anchored receipt of the anchor's epoch", 33, b.encodeReceipt(2, heights[2], heights[2]), nil, "second")
 	b.addVector("anchored receipt with a later certificate", 33, b.encodeReceipt(2, heights[2], heights[3]), nil, "second")
-	var fields map[string]any
-	testutil.RequireNoError(b.t, json.Unmarshal(anchored, &fields))
-	anchorFields := map[string]any{"epoch_summary": fields["epoch_summary"], "transitions": fields["transitions"]}
+	anchorFields := b.readAnchorFields(anchored)
 	b.addVector("summary beside a certificate of the genesis keys", 33, b.encodeReceipt(0, heights[0], heights[0]), anchorFields)
 	b.addVector("summary beside a commit from before it", 33, b.encodeReceipt(0, heights[1], heights[2]), anchorFields)
 	b.addVector("summary without its later transition", 33, anchored, map[string]any{"transitions": []string{}})
@@ -116,6 +115,58 @@ func (b *anchorVectorBuilder) addExpiryAndBalance() {
 	b.addVector("anchored balance", 33, balanceFile, nil, "second", "third")
 }
 
+// encodeSnapshotBalance proves an account that is not in the genesis, in a snapshot at height, with the last commit.
+func (b *anchorVectorBuilder) encodeSnapshotBalance(anchorIndex int, height chain.Height) []byte {
+	account := accountprooftest.Account{Address: chain.PublicKey{1}, Balance: 5000}
+	snapshot := accountprooftest.NewState(height, b.readBlock(height).Commit.Time, []accountprooftest.Account{account})
+	snapshot.GenesisCount = 0
+	commit := b.readBlock(b.ledger.GetFinalHeight(1)).Commit
+	commit.SnapshotRoot = snapshot.ComputeHash()
+	encoded, err := snapshot.ProveSnapshot(account.Address)
+	testutil.RequireNoError(b.t, err)
+	var statement proof.Statement
+	statement.Closing.Balance = account.Balance
+	balance := proof.Balance{Address: account.Address, State: api.AccountProof{CommitHeight: commit.Height, Encoded: encoded}, Closing: proof.Cutoff{Height: height}}
+	contents, err := balance.EncodeFile(b.buildHistory(anchorIndex), &statement, []*api.CommitChain{b.certifyCommit(commit)})
+	testutil.RequireNoError(b.t, err)
+	return contents
+}
+
+// readAnchorFields returns the fields by which contents starts at an anchor.
+func (b *anchorVectorBuilder) readAnchorFields(contents []byte) map[string]any {
+	var fields map[string]any
+	testutil.RequireNoError(b.t, json.Unmarshal(contents, &fields))
+	return map[string]any{"epoch_summary": fields["epoch_summary"], "transitions": fields["transitions"]}
+}
+
+func (b *anchorVectorBuilder) addSnapshotBalances() {
+	entry, err := b.ledger.GetHistory().GetEntry(b.anchors[2].Epoch)
+	testutil.RequireNoError(b.t, err)
+	height := entry.Network.FirstHeight - 1
+	anchored, earlier := b.encodeSnapshotBalance(2, height), b.encodeSnapshotBalance(2, height-1)
+	b.addVector("anchored snapshot at the start of the anchor's epoch", 33, anchored, nil, "second")
+	b.addVector("snapshot before the anchor's epoch", 33, earlier, nil, "none", "first", "second", "third", "second without summary", "second with another summary")
+	b.addVector("summary beside a snapshot from before it", 33, earlier, b.readAnchorFields(anchored))
+}
+
+// The minimum balance is lowered between the genesis and the snapshot, and the anchor follows that.
+func TestSnapshotBeforeTheAnchorHasTheSpendableBalanceOfItsEpoch(t *testing.T) {
+	ledger := rpctest.NewChain(t, "anchors")
+	b := &anchorVectorBuilder{vectorBuilder: vectorBuilder{t: t, ledger: ledger}}
+	ledger.ApplyActions(t, membership.Action{Kind: membership.SetParameter, Name: "minimum_balance", Value: 100})
+	height := ledger.GetFinalHeight(1)
+	ledger.ApplyActions(t, membership.Action{Kind: membership.SetParameter, Name: "minimum_balance", Value: 10})
+	ledger.Order(ledger.SignTransfer(0, 1, 1))
+	b.anchors[1] = ledger.GetHistory().BuildAnchor(ledger.GetHistory().GetLatest().Network)
+	network, err := client.ParseGenesis(ledger.Genesis)
+	testutil.RequireNoError(t, err)
+	network.Anchor = client.Anchor{Epoch: b.anchors[1].Epoch, Hash: b.anchors[1].Hash, ConfirmedAt: time.Now(), SummaryHash: b.anchors[1].SummaryHash}
+	balance, _, err := client.VerifyBalanceFile(b.encodeSnapshotBalance(1, height), network, 33)
+	if testutil.RequireNoError(t, err); balance.SpendableBalance != balance.Balance-100 {
+		t.Errorf("SpendableBalance is %d of %d, expected 100 less", balance.SpendableBalance, balance.Balance)
+	}
+}
+
 func buildAnchorVectors(t *testing.T) anchorVectors {
 	ledger := rpctest.NewChain(t, "anchors")
 	b := &anchorVectorBuilder{vectorBuilder: vectorBuilder{t: t, ledger: ledger}, vectors: anchorVectors{Genesis: ledger.Genesis, Anchors: map[string]string{"none": ""}}}
@@ -142,6 +193,7 @@ func buildAnchorVectors(t *testing.T) anchorVectors {
 	b.vectors.Anchors["second with another summary"] = fmt.Sprintf("%d:%s:1:%s", second.Epoch, second.Hash, third.SummaryHash)
 	b.addReceipts()
 	b.addExpiryAndBalance()
+	b.addSnapshotBalances()
 	return b.vectors
 }
 

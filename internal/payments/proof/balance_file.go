@@ -73,14 +73,18 @@ func (b *Balance) EncodeFile(history *membership.History, statement *Statement, 
 	}
 	file := BalanceFile{
 		fileHeader: fileHeader{BalanceFileVersion, history.GetGenesis().ChainID}, Address: b.Address, Closing: cutoffFields{b.Closing, statement.Closing.Balance},
-		EarlierState: buildStateFields(b.EarlierState), State: buildStateFields(b.State), transitionFields: buildTransitionFields(history, commitChains...),
+		EarlierState: buildStateFields(b.EarlierState), State: buildStateFields(b.State),
 	}
 	if b.Opening != nil {
 		file.Opening = &cutoffFields{*b.Opening, statement.Opening.Balance}
 	}
+	// The spendable balance is that in the block after Closing, which can precede every commit.
+	firstHeight := b.Closing.Height + 1
 	for _, commitChain := range commitChains {
 		file.CommitChains = append(file.CommitChains, buildChainFields(commitChain))
+		firstHeight = min(firstHeight, GetFirstCommit(commitChain).Height)
 	}
+	file.transitionFields = buildTransitionFields(history, firstHeight)
 	encoded, err := json.Marshal(&file)
 	contents := bytes.NewBuffer(slices.Grow(bytes.TrimSuffix(encoded, []byte("}")), len(b.Entries)*typicalEntrySize))
 	contents.WriteString(`,"entries":[` + "\n")
@@ -156,8 +160,10 @@ func (f *BalanceFile) Verify(history *membership.History, minimumThreshold chain
 	}
 	balance := f.buildBalance()
 	statement, err := balance.Verify(history.GetLatest().Network, commits)
-	switch {
+	switch first := history.GetFirstEntry().Network; {
 	case err != nil:
+	case statement.Closing.Height+1 < first.FirstHeight:
+		err = fmt.Errorf("%w: the state at height %d is from before epoch %d, at which the file starts", chain.ErrInvalid, statement.Closing.Height, first.Epoch)
 	case f.Closing.Balance != statement.Closing.Balance:
 		err = fmt.Errorf("%w: the file states the closing balance %d, but proves %d", chain.ErrInvalid, f.Closing.Balance, statement.Closing.Balance)
 	case f.Opening != nil && f.Opening.Balance != statement.Opening.Balance:

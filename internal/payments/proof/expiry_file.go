@@ -24,7 +24,7 @@ type expiryFile struct {
 func (e *Expiry) EncodeFile(chainID chain.Hash, history *membership.History) ([]byte, error) {
 	return encodeFile(&expiryFile{
 		fileHeader{ExpiryFileVersion, chainID}, e.Transfer.ComputeID(chainID), buildTransferFields(&e.Transfer),
-		e.Transfer.Signature, e.Absence.Append(nil), buildChainFields(&e.Chain), buildTransitionFields(history, &e.Chain),
+		e.Transfer.Signature, e.Absence.Append(nil), buildChainFields(&e.Chain), buildTransitionFields(history, GetFirstCommit(&e.Chain).Height),
 	})
 }
 

@@ -63,11 +63,10 @@ type transitionFields struct {
 	Transitions  []HexBytes `json:"transitions,omitempty"`
 }
 
-// buildTransitionFields begins at the anchor if that has a summary, and no commit of commitChains precedes it.
-func buildTransitionFields(history *membership.History, commitChains ...*api.CommitChain) (fields transitionFields) {
+// buildTransitionFields begins at the anchor if that has a summary, and firstHeight does not precede it. The verifier needs the epoch of firstHeight.
+func buildTransitionFields(history *membership.History, firstHeight chain.Height) (fields transitionFields) {
 	anchor, firstEpoch := history.GetAnchor(), chain.Epoch(1)
-	precedesAnchor := slices.ContainsFunc(commitChains, func(commitChain *api.CommitChain) bool { return GetFirstCommit(commitChain).Epoch < anchor.Epoch })
-	if entry, err := history.GetEntry(anchor.Epoch); err == nil && anchor.Epoch > 0 && !precedesAnchor && history.BuildAnchor(entry.Network) == anchor {
+	if entry, err := history.GetEntry(anchor.Epoch); err == nil && anchor.Epoch > 0 && firstHeight >= entry.Network.FirstHeight && history.BuildAnchor(entry.Network) == anchor {
 		fields.EpochSummary, firstEpoch = history.EncodeSummary(entry.Network), anchor.Epoch+1
 	}
 	for _, encoded := range history.EncodeTransitions(firstEpoch, MaxFileSize) {
@@ -242,7 +241,7 @@ func decodeFile(contents []byte, file fileFields, history *membership.History, v
 func (p *Proof) EncodeFile(chainID chain.Hash, history *membership.History) ([]byte, error) {
 	file := proofFile{
 		ID: p.ID, Transfer: buildTransferFields(p.Transfer), Outcome: p.Outcome, Height: p.Height, Index: p.Index,
-		Path: append([]chain.Hash{}, p.Path...), chainFields: buildChainFields(&p.Chain), transitionFields: buildTransitionFields(history, &p.Chain),
+		Path: append([]chain.Hash{}, p.Path...), chainFields: buildChainFields(&p.Chain), transitionFields: buildTransitionFields(history, GetFirstCommit(&p.Chain).Height),
 	}
 	file.fileHeader = fileHeader{file.getExpectedVersion(), chainID}
 	return encodeFile(&file)

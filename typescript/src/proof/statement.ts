@@ -76,6 +76,8 @@ export class StatementVerifier {
     const derivedBalance = entries.reduce((balance, entry) => balance + entry.balanceChange, earlier.balance);
     requireCondition(derivedBalance === later.balance, `the entries lead to the balance ${derivedBalance} at height ${later.height}, expected ${later.balance}`);
     const closing = this.#deriveState(file.closing, earlier, later, later, entries);
+    const { epochs, firstEpochIndex = 0 } = this.network;
+    requireCondition(closing.height + 1 >= epochs[firstEpochIndex]!.firstHeight, `the state at height ${closing.height} is from before epoch ${firstEpochIndex}, at which the file starts`);
     const opening = file.opening === undefined ? undefined : this.#deriveState(file.opening, earlier, closing, earlier, entries);
     if (opening) this.#getCommit(opening.height + 1);
     return {
