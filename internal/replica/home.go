@@ -98,7 +98,11 @@ func (r *Replica) convertAfterRotation(home signing.Home) signing.Home {
 	checkpoint := r.config.Epochs.GetCheckpoint()
 	isConfirmed := checkpoint != nil && home.ConfirmedAt > checkpoint.Block.Time
 	// An override for an earlier lease would match the wildcard of the new key.
-	home.ConfirmedAt, home.HasOverride = 0, false
+	home.HasOverride = false
+	// An observer keeps the checkpoint of its log, so the next start needs the confirmation again.
+	if r.isValidator {
+		home.ConfirmedAt = 0
+	}
 	if !home.LacksUnits && (isConfirmed || (isOwner && hasLastEra && isNextKey)) {
 		home.SetOverride(0)
 	}

@@ -13,4 +13,6 @@ The decision now also drops an override that a home with missing units still had
 
 **Tests.** `TestHomeThatHasObservedResumesAStallWithItsNextKey`, `TestStandbyWithoutTheNextKeyReportsThatAndTakesItWithoutARestart`, `TestHomeThatHasObservedIsTheFirstHomeOfItsNextKeyUnlessItIsACopy` and `TestHomeThatMissedAKeyOfItsValidatorIsNoFirstHome`.
 
+**A confirmed move.** Another independent test found that the first start as an observer used up a confirmation, so a late `next.key` needed a second one. The log now keeps its time until the home is a validator (`TestConfirmationAppliesToALateNextKey`).
+
 **Limit.** A home that has observed under 0.5.0 has lost that record, and gets the lease as a standby does.

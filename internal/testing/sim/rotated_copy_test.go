@@ -85,6 +85,36 @@ func TestOnlyAConfirmationAfterARotationAppliesToTheNewKey(t *testing.T) {
 	}
 }
 
+// The home is stopped from 4 s to 11 s, its key is rotated at 7 s, and it observes without the next key until 14 s.
+func TestConfirmationAppliesToALateNextKey(t *testing.T) {
+	t.Parallel()
+	scenario, isChecked := NewScenario(1, 5), false
+	scenario.AddChange(Change{Kind: membership.RotateKey, Nodes: []int{0}, Start: 7 * time.Second})
+	scenario.Faults, scenario.MinDuration = []Fault{{Kind: FaultKill, Nodes: []int{0}, Start: 4 * time.Second, Duration: 7 * time.Second}}, 15*time.Second
+	scenario.script = func(r *run) {
+		subject := r.nodes[0]
+		r.runAt(10500*time.Millisecond, func() {
+			testutil.RequireNoError(t, replica.ConfirmMove(subject.disk, logDirectory, subject.getWallTime()))
+			signers := subject.signers
+			subject.signers = signers[:1]
+			r.runAt(13*time.Second, subject.restartProcess)
+			r.runAt(14*time.Second, func() {
+				if subject.isValidator() {
+					t.Error("the node is a validator without its next key")
+				}
+				subject.signers = signers
+				if subject.restartProcess(); !subject.replica.OwnsLease() {
+					t.Error("the home does not own the lease of the new key")
+				}
+				isChecked = true
+			})
+		})
+	}
+	if requireEpoch(t, runChecked(t, scenario), 1); !isChecked {
+		t.Error("the run ended before the node had its next key")
+	}
+}
+
 // The validator is removed, observes through two restarts, and is added again with a new key.
 func TestHomeThatHasObservedIsTheFirstHomeOfItsNextKeyUnlessItIsACopy(t *testing.T) {
 	t.Parallel()
