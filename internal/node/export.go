@@ -78,6 +78,7 @@ func ExportAccounts(homeDirectory, outputPath string, isDraft bool) (summary gen
 		}
 		summary.LeaseEra, summary.FinalHeight = end.LeaseEra, exported.store.GetLastCommit().Height
 		summary.SetAncestors(exported.listAncestors())
+		summary.SetNextWeights(end.NextWeights)
 	}
 	// A draft has no seal, because its chain can still order transfers.
 	if commit.IsExtended && !isDraft {

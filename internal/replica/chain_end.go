@@ -21,6 +21,8 @@ type ChainEnd struct {
 	Weight, TotalWeight chain.Weight
 	// PreviousWeight and PreviousTotalWeight are those of the era before Era. They are set if the last block ends an epoch without a certificate.
 	PreviousWeight, PreviousTotalWeight chain.Weight
+	// NextWeights has the weight in Era of each key that keeps its lease through such a block.
+	NextWeights map[chain.PublicKey]chain.Weight
 	// HasLostHeights is set if the node has lost data, and has neither caught up nor regained its signing state.
 	HasLostHeights bool
 }
@@ -148,6 +150,7 @@ func (r *Replica) enterUncertifiedEra(end *ChainEnd, last *chain.Block) {
 	// An epoch with the same keys and weights needs the same homes as any other era.
 	if last.IsLastOfEpoch() && (next == r.config.Network || next.Validators.Hash != r.validators.Hash) {
 		end.LeaseEra, end.PreviousWeight, end.PreviousTotalWeight = end.Era, end.Weight, end.TotalWeight
+		end.NextWeights = r.listNextWeights(next, last)
 	}
 	// Before rules version 2, a block has no leases.
 	keepsLease := len(last.NextLeases) == 0 || r.ownsLeaseIn(last.NextLeases)
@@ -157,4 +160,16 @@ func (r *Replica) enterUncertifiedEra(end *ChainEnd, last *chain.Block) {
 		end.Weight = next.Validators.Weights[r.self]
 	}
 	end.TotalWeight = next.Validators.TotalWeight
+}
+
+// listNextWeights returns the weights in next of the current keys whose leases last does not move. It is empty unless next is the later epoch.
+func (r *Replica) listNextWeights(next *chain.Network, last *chain.Block) map[chain.PublicKey]chain.Weight {
+	weights := map[chain.PublicKey]chain.Weight{}
+	for index := range min(r.validators.Len(), next.Validators.Len(), len(last.NextLeases)) {
+		validator := chain.ValidatorIndex(index)
+		if next != r.config.Network && next.KeepsKey(r.config.Network, validator) && last.NextLeases[index].FirstEra <= last.Era {
+			weights[*next.Validators.GetKey(validator)] = next.Validators.Weights[index]
+		}
+	}
+	return weights
 }

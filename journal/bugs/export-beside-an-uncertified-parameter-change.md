@@ -8,4 +8,8 @@
 
 **Test.** `TestExportOfAnUncertifiedParameterChangeCountsASurvivorThatLacksIt`.
 
-**Limit.** If the block does change keys or weights, an export from before it states no weight in the new set. [Both sides of such a block](../decisions/end-of-an-exported-chain.md) can then need `--accept-risk`.
+**Changes of keys or weights.** A second independent test showed the same for those, because an export from before the block states no weight in the new set.
+The export that has the block now lists that weight for each key that keeps its lease, in `next_weights` on its first line, with about 20 bytes per validator. A home of the block's era that owns such a lease counts in both sets.
+The tests are `TestExportOfAnUncertifiedWeightChangeCountsASurvivorThatLacksIt` and `TestExportBeforeAnUncertifiedChangeCountsWithItsNextWeight`.
+
+**Limit.** [Both sides of a block that only moves a lease](../decisions/end-of-an-exported-chain.md) can still need `--accept-risk`.

@@ -48,6 +48,8 @@ type Export struct {
 	FinalHeight chain.Height
 	// Ancestors is the result of SetAncestors.
 	Ancestors string
+	// NextWeights is the result of SetNextWeights.
+	NextWeights string
 }
 
 // ExportedCommit identifies the last block of an export.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -14,6 +16,8 @@ const (
 	// An export names up to maxAncestorCount commits by the first ancestorPrefixSize bytes of their hashes.
 	maxAncestorCount, ancestorPrefixSize = 64, 8
 	noAncestors                          = "none"
+	// nextWeightsField is omitted if it is empty. Each of its items is the first keyPrefixSize bytes of a key, a colon and a weight.
+	nextWeightsField, nextWeightsSeparator, keyPrefixSize = " next_weights=", "+", 8
 )
 
 // Retirement states that Weight, of TotalWeight, is in no proof of a block beyond an export, as long as
@@ -60,6 +64,37 @@ func (e *Export) SetAncestors(hashes []chain.Hash) {
 	e.Ancestors = hex.EncodeToString(prefixes)
 }
 
+// SetNextWeights takes the weights, after an uncertified change of the validators, of the keys that keep their leases through it.
+func (e *Export) SetNextWeights(weights map[chain.PublicKey]chain.Weight) {
+	var items []string
+	for key, weight := range weights {
+		items = append(items, fmt.Sprint(formatKeyPrefix(key), weight))
+	}
+	slices.Sort(items)
+	e.NextWeights = strings.Join(items, nextWeightsSeparator)
+}
+
+func formatKeyPrefix(key chain.PublicKey) string {
+	return hex.EncodeToString(key[:keyPrefixSize]) + ":"
+}
+
+// findNextWeight returns 0 unless NextWeights has a valid item for key.
+func (e *Export) findNextWeight(key chain.PublicKey) chain.Weight {
+	for item := range strings.SplitSeq(e.NextWeights, nextWeightsSeparator) {
+		if text, found := strings.CutPrefix(item, formatKeyPrefix(key)); found {
+			if weight, err := strconv.ParseUint(text, 10, 64); err == nil {
+				return chain.Weight(weight)
+			}
+		}
+	}
+	return 0
+}
+
+// precedesLastBlock reports whether retirement is of the era that e ends with an uncertified change of the validators.
+func (e *Export) precedesLastBlock(retirement Retirement) bool {
+	return retirement.Era+1 == e.Retirement.Era && retirement.TotalWeight == e.Retirement.PreviousTotalWeight
+}
+
 // coversCommit reports whether e has every block that can be final among commit and its ancestors.
 func (e *Export) coversCommit(commit ExportedCommit) bool {
 	if commit.Height >= e.Height {
@@ -96,11 +131,17 @@ func (e *Export) CheckRetiredWeight(others []OwnExport) (weight, totalWeight cha
 	exports := append([]OwnExport{e.GetOwnExport("the export")}, others...)
 	for _, own := range exports {
 		var cause string
-		switch retirement := own.Retirement; {
+		retirement, endHeight := own.Retirement, own.Commit.Height
+		if e.NextWeights != "" && retirement.Weight != 0 && e.precedesLastBlock(retirement) {
+			// That home cannot catch up to a block without a certificate, so e states its weight after that block.
+			retirement.Era, retirement.TotalWeight, endHeight = e.Retirement.Era, totalWeight, e.Height
+			retirement.PreviousWeight, retirement.Weight = retirement.Weight, e.findNextWeight(retirement.Key)
+		}
+		switch {
 		case retirement == Retirement{}:
 			cause = "an earlier release wrote it; export that home again"
 		case retirement.Weight == 0 && retirement.PreviousWeight != 0:
-			cause = fmt.Sprintf("its key or lease ends with block %d", own.Commit.Height)
+			cause = fmt.Sprintf("its key or lease ends with block %d", endHeight)
 		case retirement.Weight == 0:
 			cause = "its home has no signing lease, or has signed nothing since its `init` or rebuild"
 		case retirement.Era < e.LeaseEra || retirement.TotalWeight != totalWeight:
@@ -133,7 +174,7 @@ func (e *Export) checkPreviousWeight(exports []OwnExport) error {
 			return nil
 		case retirement.Era == e.Retirement.Era:
 			weights[retirement.Key] = max(weights[retirement.Key], retirement.PreviousWeight)
-		case retirement.Era+1 == e.Retirement.Era && retirement.TotalWeight == totalWeight:
+		case e.precedesLastBlock(retirement):
 			weights[retirement.Key] = max(weights[retirement.Key], retirement.Weight)
 		}
 	}
@@ -158,8 +199,12 @@ func (e *Export) formatRetirement() string {
 	if ancestors == "" {
 		ancestors = noAncestors
 	}
-	return fmt.Sprintf(retirementFormat, retirement.Key[:], retirement.Era, retirement.Weight, retirement.TotalWeight,
+	text := fmt.Sprintf(retirementFormat, retirement.Key[:], retirement.Era, retirement.Weight, retirement.TotalWeight,
 		retirement.PreviousWeight, retirement.PreviousTotalWeight, e.LeaseEra, e.FinalHeight, ancestors)
+	if e.NextWeights != "" {
+		text += nextWeightsField + e.NextWeights
+	}
+	return text
 }
 
 // parseRetirement reads the result of formatRetirement at the start of text.
@@ -172,6 +217,8 @@ func (e *Export) parseRetirement(text string) error {
 		e.Ancestors = ""
 	}
 	copy(retirement.Key[:], key)
+	_, rest, _ := strings.Cut(text, nextWeightsField)
+	e.NextWeights, _, _ = strings.Cut(rest, " ")
 	if totalWeight := max(retirement.TotalWeight, retirement.PreviousTotalWeight); err == nil && totalWeight > chain.MaxTotalWeight {
 		err = fmt.Errorf("total_weight is %d, expected at most %d", totalWeight, chain.MaxTotalWeight)
 	}

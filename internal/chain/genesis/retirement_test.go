@@ -102,3 +102,38 @@ func TestRegistrationSignsTheRetirement(t *testing.T) {
 	_, err = ParseRegistration(bytes.Replace(encoded, []byte(`"era":20`), []byte(`"era":21`), 1))
 	testutil.CheckErrorContains(t, err, "signature does not match")
 }
+
+// The last block has no certificate, and doubles the weight of the third of four validators.
+func TestExportBeforeAnUncertifiedChangeCountsWithItsNextWeight(t *testing.T) {
+	export, _ := writeTestExport(t)
+	export.LeaseEra = export.Retirement.Era
+	export.Retirement.TotalWeight, export.Retirement.PreviousWeight, export.Retirement.PreviousTotalWeight = 5, 1, 4
+	export.SetNextWeights(map[chain.PublicKey]chain.Weight{export.Retirement.Key: 1, {11}: 1, {12}: 2})
+	if parsed, err := findExport(export.formatLine()); err != nil || *parsed != *export {
+		t.Fatalf("parsed %+v with error %v, expected %+v", parsed, err, export)
+	}
+	for _, testCase := range []struct {
+		edit           func(*OwnExport)
+		expectedWeight chain.Weight
+		expectedError  string
+	}{
+		{func(*OwnExport) {}, 2, ""},
+		{func(own *OwnExport) { own.Retirement.Key = chain.PublicKey{12} }, 3, ""},
+		{func(own *OwnExport) { own.Retirement.Key = chain.PublicKey{13} }, 1, "its key or lease ends with block 4938"},
+		{func(own *OwnExport) { own.Retirement.Weight = 0 }, 1, "no signing lease"},
+		{func(own *OwnExport) { own.Retirement.Era-- }, 1, "catch up"},
+		{func(own *OwnExport) { own.Commit.Hash[0]++ }, 1, "another branch"},
+	} {
+		own := OwnExport{"second", ExportedCommit{4937, chain.Hash{37}}, Retirement{Key: chain.PublicKey{11}, Era: export.LeaseEra - 1, Weight: 1, TotalWeight: 4}}
+		testCase.edit(&own)
+		weight, _, err := export.CheckRetiredWeight([]OwnExport{own})
+		if weight != testCase.expectedWeight {
+			t.Errorf("the weight with %+v is %d, expected %d", own, weight, testCase.expectedWeight)
+		}
+		if testCase.expectedError == "" {
+			testutil.RequireNoError(t, err)
+		} else {
+			testutil.CheckErrorContains(t, err, testCase.expectedError)
+		}
+	}
+}

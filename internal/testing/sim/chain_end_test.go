@@ -25,7 +25,7 @@ func (n *node) buildExport() *genesis.Export {
 	export := &genesis.Export{
 		Height: stored.Height, CommitHash: stored.BlockID, FinalHeight: stored.Height, LeaseEra: end.LeaseEra,
 		Retirement: genesis.Retirement{
-			Key: chain.PublicKey{byte(n.key)}, Era: end.Era, Weight: end.Weight, TotalWeight: end.TotalWeight,
+			Key: n.signer.PublicKey, Era: end.Era, Weight: end.Weight, TotalWeight: end.TotalWeight,
 			PreviousWeight: end.PreviousWeight, PreviousTotalWeight: end.PreviousTotalWeight,
 		},
 	}
@@ -34,6 +34,7 @@ func (n *node) buildExport() *genesis.Export {
 		export.Height, export.CommitHash, ids = block.Header.Height, block.Header.ID, append(ids, block.Header.ID)
 	}
 	export.SetAncestors(ids[:max(0, len(ids)-1)])
+	export.SetNextWeights(end.NextWeights)
 	return export
 }
 
@@ -189,8 +190,17 @@ func TestExportOfAnUncertifiedRemovalStatesBothWeights(t *testing.T) {
 // Validator 1 is stopped before the change, and validators 2 and 3 are lost while validator 0 supports it without a certificate.
 func TestExportOfAnUncertifiedParameterChangeCountsASurvivorThatLacksIt(t *testing.T) {
 	t.Parallel()
+	requireCountedSurvivor(t, Change{Start: 5 * time.Second, Kind: membership.SetParameter, Name: "era_rounds", Value: 20})
+}
+
+func TestExportOfAnUncertifiedWeightChangeCountsASurvivorThatLacksIt(t *testing.T) {
+	t.Parallel()
+	requireCountedSurvivor(t, Change{Start: 5 * time.Second, Kind: membership.SetWeight, Nodes: []int{2}, Value: 2})
+}
+
+func requireCountedSurvivor(t *testing.T, change Change) {
 	scenario, acceptedCount := newGovernedScenario(4), 0
-	scenario.AddChange(Change{Start: 5 * time.Second, Kind: membership.SetParameter, Name: "era_rounds", Value: 20})
+	scenario.AddChange(change)
 	scenario.script = func(r *run) {
 		var stopped *genesis.Export
 		r.runAt(4900*time.Millisecond, func() {
