@@ -292,7 +292,7 @@ func (a *admission) checkAccounts(index int) api.Reason {
 // hasSpace reports whether the connection and a sender with senderCount entries are below their share of the capacity.
 func (a *admission) hasSpace(senderCount int) bool {
 	pool := a.pool
-	freeCount := pool.congestion.capacity - (len(pool.queue) - pool.overdraftCount) - a.plannedCount
+	freeCount := pool.getCapacity() - (len(pool.queue) - pool.overdraftCount) - a.plannedCount
 	return max(pool.countByConnection[a.ConnectionID]+a.plannedCount, senderCount) < shareFactor*freeCount
 }
 

@@ -57,6 +57,8 @@ type congestion struct {
 	blockInterval time.Duration
 	// updateLimits sets payloadLimit, in bytes, and the others in transfers. capacity does not apply to overdrafts.
 	payloadLimit, forwardLimit, capacity int
+	// peakCapacity is the greatest capacity so far.
+	peakCapacity int
 	// recentCount is about the number of transfers in the second fullest recent block.
 	recentCount int
 	isStreaming bool
@@ -113,6 +115,7 @@ func (c *congestion) updateLimits(unexecuted []application.Payload) {
 		heldCount = max(heldCount, int(time.Duration(removedCount)*minHoldTime/(historyBlocks*c.blockInterval)))
 	}
 	c.capacity = max(minCapacity, heldCount+int(float64(share)*free)+headroomBlocks*headroom)
+	c.peakCapacity = max(c.peakCapacity, c.capacity)
 	c.forwardLimit = min(maxForwardLimit, blockCapacity, share+(share+3)/4+headroom)
 }
 

@@ -82,6 +82,8 @@ type Pool struct {
 	// countByConnection counts the entries that are no overdrafts.
 	countByConnection map[uint64]int
 	overdraftCount    int
+	// deferredCount is the result of countDeferredEntries after the last removal.
+	deferredCount int
 	// executedHeight is the height that the queue reflects.
 	executedHeight chain.Height
 	stats          Stats
@@ -169,11 +171,17 @@ func (p *Pool) GetStats() Stats {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	stats := p.stats
-	stats.QueuedCount, stats.Capacity = len(p.queue), p.congestion.capacity
+	stats.QueuedCount, stats.Capacity = len(p.queue), p.getCapacity()
 	stats.ForwardLimit, stats.PayloadLimit = p.congestion.forwardLimit, p.congestion.payloadLimit
 	stats.InboxCount, stats.InvalidBatchesTotal = int(p.inbox.count.Load()), p.inbox.invalidBatchesTotal.Load()
 	stats.CandidatesTotal = p.inbox.readTotal.Load()
 	return stats
+}
+
+// getCapacity returns the limit on the entries that are no overdrafts. Deferred entries compete for no block, so they
+// extend the limit, but only up to its greatest earlier value, which bounds the memory. It requires the lock.
+func (p *Pool) getCapacity() int {
+	return min(p.congestion.capacity+p.deferredCount, p.congestion.peakCapacity)
 }
 
 // unlockAndPublishCount publishes queuedCount and releases the mutex. It reports whether queuedCount left zero.

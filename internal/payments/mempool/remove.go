@@ -70,7 +70,7 @@ func (p *Pool) RemoveExecuted(commit *chain.Commit, payload *ledger.Payload, out
 		}
 	}
 	p.congestion.recordBlock(payload.GetSizeWithoutRootSums(), len(removals), &p.clock)
-	return p.removeUnfunded(p.followEpoch(p.removeExpired(removals)))
+	return p.finishRemoval(removals)
 }
 
 // RemoveRestored removes the transfers that the snapshot of commit has settled or left without funds.
@@ -91,7 +91,14 @@ func (p *Pool) RemoveRestored(commit *chain.Commit) (removals []Removal) {
 			removals = append(removals, Removal{ID: keys[index].ID, Cause: CauseRestored})
 		}
 	}
-	return p.removeUnfunded(p.followEpoch(p.removeExpired(removals)))
+	return p.finishRemoval(removals)
+}
+
+// finishRemoval appends the entries that no later block can order to removals, and updates deferredCount.
+func (p *Pool) finishRemoval(removals []Removal) []Removal {
+	removals = p.removeUnfunded(p.followEpoch(p.removeExpired(removals)))
+	p.deferredCount = p.shares.countDeferredEntries(p.queue)
+	return removals
 }
 
 // removeOrdered leaves the entry in the queue until removeExpired.

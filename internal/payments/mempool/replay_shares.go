@@ -70,3 +70,22 @@ func (s *replayShares) permitsTransfer(sender *chain.PublicKey, pendingCount, fr
 	idCount := pendingCount + int(s.periods[0].countBySender[key]) + int(s.periods[1].countBySender[key])
 	return idCount == 0 || float64(idCount) < math.Pow(reserve, float64(freeCount)/reserve)
 }
+
+// countDeferredEntries returns the number of entries, without overdrafts, that leaders skip until ids expire.
+func (s *replayShares) countDeferredEntries(queue []*entry) (deferredCount int) {
+	if s.freeCount-len(queue) >= s.reserveCount {
+		return 0
+	}
+	freeCount, permittedCounts := s.freeCount, map[*sender]int{}
+	for _, queued := range queue {
+		switch {
+		case queued.isOverdraft:
+		case s.permitsTransfer(&queued.Sender, permittedCounts[queued.sender], freeCount):
+			permittedCounts[queued.sender]++
+			freeCount--
+		default:
+			deferredCount++
+		}
+	}
+	return deferredCount
+}
