@@ -53,7 +53,7 @@ func (r *Replica) advanceReads() {
 	finalHeight := r.reports.heights[chain.NetworkThreshold]
 	step := freshness.Step{
 		Now: r.now, WallTime: r.config.GetWallTime(), FinalHeight: finalHeight, NeedsRenewal: r.reads.tracker.NeedsRenewal(r.now),
-		IsInService: r.reports.state.IsInService(),
+		IsInService: r.reports.state.IsInService(), HadOverdueRead: r.HasOverdueRead(),
 	}
 	// The delay ends once the node is fresh, which a node with a fast clock only learns from a renewal.
 	if r.isReportDelayed() {

@@ -15,6 +15,8 @@ a replacement (`TestValidatorWithoutAQuorumRelaysTheReadOfItsObserver`). Request
 **Third fix.** An observer in service that has confirmed nothing for 15 s after a read fails `/readyz` and the gRPC health check. Its state stays `observing`, so it still takes submissions and serves proofs.
 A load balancer then sends it no reads, so it continues its requests and its replacement of peers until a quorum responds (`TestReadStaysOverdueUntilAQuorumResponds`, `TestObserverWithUnconfirmedReadsIsNotReady`).
 It does not probe before the first read, since each probe costs every validator a signature. A node with a validator's key is exempt, since citations can confirm its reads.
+A new epoch or a stall first reset that failure, as an independent tester (a model) found. It now lasts until a confirmation (`TestReadStaysOverdueThroughAStallAndAnEpoch`).
+`historycheck` accepts it only after a fault and 15 s without a confirmed read (`TestObserverMayFailReadinessOnlyWithACause`).
 
 **Remains.** An observer that is over three hops from a quorum, and can reach no better peer, still fails (`TestKnownIssueObserverWithoutAQuorumInThreeHopsRefusesReads`).
 Waiving the validators that its peers cannot reach was rejected, because it brings back old nonces at the end of a partition.

@@ -93,6 +93,8 @@ type Step struct {
 	IsHeightUnreported bool
 	// IsInService means that the node takes transfers.
 	IsInService bool
+	// HadOverdueRead is HasOverdueRead after the previous step, even if the ReadIndex of an earlier epoch took that step.
+	HadOverdueRead bool
 }
 
 // NewReadIndex returns the ReadIndex of config.Self.
@@ -176,9 +178,12 @@ func (r *ReadIndex) filterValidStatements(statements []statement, digest chain.H
 // Advance sends the due messages and confirms reads. It returns the time at which it must be called again.
 func (r *ReadIndex) Advance(step Step) time.Duration {
 	deadline, pendingSequence := noDeadline, r.config.Reads.GetPendingRead()
-	if r.collector != nil || !step.IsInService {
+	switch {
+	case r.collector == nil && step.HadOverdueRead:
+		r.overdueAt = step.Now
+	case r.collector != nil || !step.IsInService:
 		r.overdueAt = noDeadline
-	} else if pendingSequence != 0 {
+	case pendingSequence != 0:
 		r.overdueAt = min(r.overdueAt, step.Now+overdueReadDelay)
 	}
 	if pendingSequence == 0 && !step.NeedsRenewal && r.overdueAt == noDeadline && r.relay.waiting.isEmpty() {

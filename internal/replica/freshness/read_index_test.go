@@ -21,6 +21,8 @@ type readFixture struct {
 	readSequence, confirmedSequence    uint64
 	needsRenewal                       bool
 	isHeightUnreported, isOutOfService bool
+	// hadOverdueRead belongs to the observer.
+	hadOverdueRead bool
 	// needsOwnRenewal, if set, selects further nodes that renew.
 	needsOwnRenewal func(*ReadIndex) bool
 }
@@ -65,8 +67,10 @@ func (f *readFixture) runStep() {
 	}
 	for _, readIndex := range f.readIndexes {
 		needsRenewal := (f.needsRenewal && readIndex.config.Reads == ReadQueue(f)) || (f.needsOwnRenewal != nil && f.needsOwnRenewal(readIndex))
-		readIndex.Advance(Step{f.now, testkit.StartTime.Add(f.now), f.finalHeight, needsRenewal, f.isHeightUnreported, !f.isOutOfService})
+		hadOverdueRead := f.hadOverdueRead && readIndex.config.Self == f.observer
+		readIndex.Advance(Step{f.now, testkit.StartTime.Add(f.now), f.finalHeight, needsRenewal, f.isHeightUnreported, !f.isOutOfService, hadOverdueRead})
 	}
+	f.hadOverdueRead = f.readIndexes[f.observer].HasOverdueRead(f.now)
 	f.now += stepDuration
 }
 
@@ -297,6 +301,18 @@ func TestReadStaysOverdueUntilAQuorumResponds(t *testing.T) {
 	if f.requireOverdueAfter(time.Minute, false); len(f.sentCounts) != 0 {
 		t.Errorf("the message counts after the confirmation are %v, expected none", f.sentCounts)
 	}
+}
+
+func TestReadStaysOverdueThroughAStallAndAnEpoch(t *testing.T) {
+	f := newDistantStarFixture(t)
+	f.requireOverdueAfter(overdueReadDelay+time.Second, true)
+	f.readSequence, f.isOutOfService = 0, true
+	f.requireOverdueAfter(time.Second, true)
+	f.isOutOfService = false
+	f.readIndexes[f.observer] = NewReadIndex(f.readIndexes[f.observer].config)
+	f.requireOverdueAfter(time.Second, true)
+	f.isLinkCut = func(_, _ transport.PeerID) bool { return false }
+	f.requireOverdueAfter(time.Second, false)
 }
 
 func TestTimeOutOfServiceMakesNoReadOverdue(t *testing.T) {

@@ -176,6 +176,9 @@ func (k *Checker) checkReadiness() {
 			(k.hasEvent(call.Node, "data_loss", 0, call.End) || k.hasEvent(call.Node, "move", 0, call.End)) {
 			continue
 		}
+		if state == "observing" && health.Method == "/readyz" && health.HTTPStatus == 503 && k.mayHaveOverdueRead(health) {
+			continue
+		}
 		isExpectedHealthy := state == "voting" || call.Response.IsVoting || (state == "observing" && health.Method == "/readyz") || health.Method == "/healthz"
 		k.expect(health.HTTPStatus == map[bool]int{true: 200, false: 503}[isExpectedHealthy], "readyz", health, "HTTP status is %d in the state %s", health.HTTPStatus, state)
 	}
