@@ -59,6 +59,9 @@ At 1.4 times the live traffic a validator votes after 90 s at the earliest (`Tes
 The first six probes require twice the broadcasts and must fail, and their backoffs add 1 + 2 + 4 + 8 + 16 + 30 = 61 s. The next era starts up to 8 s later. In one run the join then failed.
 Lowering the requirement after four probes was tried and not kept. On real processes the validator spent 66 s instead of 30 s in `catching_up` and returned to it three times, and the narrow-link test failed.
 
+At 1.05 times the live traffic the cause is the bandwidth, not the probes (`TestKnownIssueValidatorOnASaturatedLinkStaysBehind`, and `slow-link` of `historycheck`).
+Missed blocks get only the link's spare rate, so 10 s of them take 200 s at 0.05, or less if fetching is cheaper than following the broadcasts. No fix was tried: the link has an eighth of the documented minimum.
+
 A restarted validator needed direct links to a quorum. That was [fixed later](../bugs/relayed-start-up.md).
 
 ## Failed attempt: a shorter backoff of the first probes

@@ -21,7 +21,7 @@ Two failures of that sweep were the checker's. It did not know that `threshold_u
 With seed 32, `validator-changes` waited for a wiped validator whose own threshold a change had made unreachable. It signed, but reported `catching_up`, since any other state would retract its `finalized_height`. The wait now accepts that one reason. A node may also refuse an accepted transfer with `catching_up` just after a change of its role, as it may after a restart.
 
 `slow-link` and `narrow-link` are unchanged and fail. The latter shows the known issue of a return on under 1.75 times the live traffic.
-The 2,000 kbit/s of `slow-link` were at most 1.05 times that traffic, so in two of three runs the validator stayed 100 to 500 blocks behind and reported `catching_up`. In the third it served after 66 s, beside a run of 0.5.0 that never did.
+The 2,000 kbit/s of `slow-link` were at most 1.05 times that traffic, so in two of three runs the validator stayed 100 to 500 blocks behind and reported `catching_up`. In the third it served after 66 s, beside a run of 0.5.0 that never did. That is a [known issue of its own](narrow-links.md#not-fixed).
 
 ## Repaired
 
