@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bulrush-network/bulrush/client"
 	"github.com/bulrush-network/bulrush/internal/chain"
@@ -123,6 +124,39 @@ func TestSubmissionAboveALimitIsRefusedBeforeAdmission(t *testing.T) {
 	checkResult(later, highThreshold, api.StatusRefused, api.ReasonThresholdUnreachable)
 	checkResult(later, chain.NetworkThreshold, api.StatusFinal, "")
 	checkResult(later, highThreshold, api.StatusUnknown, api.ReasonThresholdUnreachable)
+}
+
+// queryLateObserver runs node 4 until it knows the limit of createLimitedNetwork, and returns its error for height at highThreshold.
+func (g *governedNetwork) queryLateObserver(height chain.Height) error {
+	const observerIndex = 4
+	g.running[observerIndex].Store(nil)
+	defer g.nodes[observerIndex].startNode(g.T)()
+	firstHeight := g.running[0].Load().home.Network.GetLatest().FirstHeight
+	testutil.WaitUntil(g.T, testTimeout, "the observer knows the limit", func() bool {
+		ctx, cancel := context.WithTimeout(g.Context(), 100*time.Millisecond)
+		defer cancel()
+		opened := g.running[observerIndex].Load()
+		return opened != nil && errors.Is(opened.payments.WaitUntilFinal(ctx, firstHeight, highThreshold), membership.ErrThresholdUnreachable)
+	})
+	return g.running[observerIndex].Load().payments.WaitUntilFinal(g.Context(), height, highThreshold)
+}
+
+// The observer first starts after the change, when a later certificate at highThreshold has replaced those before it. It then restarts.
+func TestLateNodeDoesNotDeclareAnEarlierPaymentUnreachable(t *testing.T) {
+	t.Parallel()
+	g, _, certifiedHeight, _ := createLimitedNetwork(t)
+	for range 2 {
+		if err := g.queryLateObserver(certifiedHeight); errors.Is(err, membership.ErrThresholdUnreachable) {
+			t.Errorf("height %d gives %v, although node 0 serves it at %d%%", certifiedHeight, err, highThreshold)
+		}
+	}
+}
+
+func TestKnownIssueLateNodeLacksTheCertificatesBeforeALimitingChange(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	g, _, certifiedHeight, _ := createLimitedNetwork(t)
+	testutil.ExpectFailure(t, "a node that starts after a limiting change has no proof of an earlier block", func() error { return g.queryLateObserver(certifiedHeight) })
 }
 
 func TestNodeWithAWrongAnchorDoesNotStart(t *testing.T) {

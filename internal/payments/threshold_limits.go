@@ -43,13 +43,18 @@ func (r *report) checkReachable(threshold chain.Percent, verifiesProofs bool) er
 }
 
 // checkHeightReachable is checkReachable for the block at height. A block before the limiting transition may
-// have reached threshold by a certificate that the node has lost, so only another node can serve it.
+// have reached threshold by a certificate that the node has lost or missed, so only another node can serve it.
 func (r *report) checkHeightReachable(height chain.Height, threshold chain.Percent, verifiesProofs bool) error {
-	if entry := r.findLimitingTransition(threshold, verifiesProofs); entry != nil && height <= r.lostHeight && height < entry.Network.FirstHeight {
+	if entry := r.findLimitingTransition(threshold, verifiesProofs); entry != nil && r.mayLackCertificate(height, entry) {
 		return fmt.Errorf("%w: the node has no proof at %d%% above height %d, and none follows the change to epoch %d; use another node or a lower threshold",
 			errThresholdNotRegained, threshold, r.heights[threshold], entry.Network.Epoch)
 	}
 	return r.checkReachable(threshold, verifiesProofs)
+}
+
+// mayLackCertificate reports whether the block at height precedes the transition of entry, and the node has lost or missed its certificates.
+func (r *report) mayLackCertificate(height chain.Height, entry *membership.Entry) bool {
+	return height <= max(r.lostHeight, r.limits.MissedHeight) && height < entry.Network.FirstHeight
 }
 
 // findLimitingTransition returns the transition about which checkReachable fails, or nil.
@@ -73,6 +78,15 @@ func (r *report) getLimitReason(owner *submission) api.Reason {
 		return ""
 	}
 	return api.ReasonThresholdUnreachable
+}
+
+// getHeightLimitReason is getLimitReason for a result at height, with the distinction of checkHeightReachable.
+func (r *report) getHeightLimitReason(height chain.Height, owner *submission) api.Reason {
+	reason := r.getLimitReason(owner)
+	if reason != "" && r.mayLackCertificate(height, r.limits.Transitions[owner.threshold]) {
+		return api.ReasonCatchingUp
+	}
+	return reason
 }
 
 // CheckOwnThreshold returns an error if a transition has ended finality at the node's threshold.

@@ -7,6 +7,7 @@ import (
 	"github.com/bulrush-network/bulrush/internal/chain"
 	"github.com/bulrush-network/bulrush/internal/chain/membership"
 	"github.com/bulrush-network/bulrush/internal/replica"
+	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/storage/epochstore"
 	"github.com/bulrush-network/bulrush/internal/testing/testkit"
 )
@@ -62,6 +63,26 @@ func TestNodeThatLostDataDoesNotDeclareAnEarlierBlockUnreachable(t *testing.T) {
 		}
 		if _, err := service.WaitForHeightStatus(t.Context(), limitedThreshold); row.lostHeight != 0 && !errors.Is(err, errThresholdNotRegained) {
 			t.Errorf("the height status with lostHeight %d has the error %v, expected %v", row.lostHeight, err, errThresholdNotRegained)
+		}
+	}
+}
+
+func TestResendIsRetryableAtANodeThatMayLackItsCertificate(t *testing.T) {
+	const firstHeight = 20
+	for _, row := range []struct {
+		height, lostHeight, missedHeight chain.Height
+		expected                         api.Reason
+	}{
+		{firstHeight - 1, 30, 0, api.ReasonCatchingUp},
+		{firstHeight - 1, 0, 30, api.ReasonCatchingUp},
+		{firstHeight, 30, 30, api.ReasonThresholdUnreachable},
+		{firstHeight - 1, 0, 0, api.ReasonThresholdUnreachable},
+	} {
+		current := buildLimitedReport(3)
+		current.limits.Transitions[limitedThreshold].Network.FirstHeight = firstHeight
+		current.continuity, current.lostHeight, current.limits.MissedHeight = replica.ContinuityVerified, row.lostHeight, row.missedHeight
+		if reason := current.getHeightLimitReason(row.height, &submission{threshold: limitedThreshold}); reason != row.expected {
+			t.Errorf("%+v gives the reason %q", row, reason)
 		}
 	}
 }

@@ -449,7 +449,7 @@ func (w *waiterSet) deliverPendingResults(pendingResults []pendingResult) []pend
 				result.Threshold = current.getHeights(pending.waiter.submission.verifiesProofs).GetThreshold(pending.height)
 			}
 		case current.getLimitReason(pending.waiter.submission) != "":
-			result = &api.Result{Status: api.StatusUnknown, Reason: api.ReasonThresholdUnreachable}
+			result = &api.Result{Status: api.StatusUnknown, Reason: current.getHeightLimitReason(pending.height, pending.waiter.submission)}
 		case excessCounts[pending.waiter.submission.clientHash] > 0:
 			excessCounts[pending.waiter.submission.clientHash]--
 			result = &api.Result{Status: api.StatusUnknown, Reason: api.ReasonOverloaded, RetryAfter: retryDelay}

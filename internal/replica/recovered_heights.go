@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// recordLostHeights holds the value of hasLostHeights, and then lostHeight unless it is 0.
+	// recordLostHeights holds the value of hasLostHeights, and then lostHeight and missedHeight, without trailing zero values.
 	recordLostHeights = 14
 	// rollbackDetectionTimeout is the time after a start in which peers can show that the disk is an old one.
 	rollbackDetectionTimeout = 2 * time.Second
@@ -55,6 +55,8 @@ type continuityState struct {
 	hasLostHeights bool
 	// lostHeight is the final height at which hasLostHeights was last cleared, or 0.
 	lostHeight chain.Height
+	// missedHeight is the last block of the latest epoch that ended before a process had caught up, or 0.
+	missedHeight chain.Height
 	// hasCaughtUp is set once the node has been current since its start and its last loss of data.
 	hasCaughtUp bool
 	// hasRecoveredHeights is set by the first ReportRecoveredState, when the log had recoveredHeight.
@@ -73,6 +75,7 @@ func (r *Replica) ReportRecoveredState() error {
 		return r.err
 	}
 	r.recovery.hasRecoveredHeights, r.recovery.recoveredHeight = true, r.syncedHeights[1]
+	r.config.Epochs.SetMissedHeight(r.recovery.missedHeight)
 	store, stored := r.config.Store, []*chain.Certificate(nil)
 	if len(r.proofs.logged) == 0 {
 		stored = store.ListHeaviestCertificates()
@@ -112,7 +115,7 @@ func (r *Replica) ReportRecoveredState() error {
 // listFinalityRecords returns the records that follow the era record in a new log.
 func (r *Replica) listFinalityRecords() (records [][]byte) {
 	// A transition can keep the heights that clients see below lostHeight, whatever finalHeights has.
-	if r.recovery.hasLostHeights || r.recovery.lostHeight != 0 {
+	if r.recovery.hasLostHeights || r.recovery.lostHeight != 0 || r.recovery.missedHeight != 0 {
 		records = append(records, r.encodeLostHeights())
 	}
 	for _, proof := range r.proofs.logged {
@@ -123,8 +126,11 @@ func (r *Replica) listFinalityRecords() (records [][]byte) {
 
 func (r *Replica) encodeLostHeights() []byte {
 	record := codec.AppendBool([]byte{recordLostHeights}, r.recovery.hasLostHeights)
-	if r.recovery.lostHeight != 0 {
+	if r.recovery.lostHeight != 0 || r.recovery.missedHeight != 0 {
 		record = binary.BigEndian.AppendUint64(record, uint64(r.recovery.lostHeight))
+	}
+	if r.recovery.missedHeight != 0 {
+		record = binary.BigEndian.AppendUint64(record, uint64(r.recovery.missedHeight))
 	}
 	return record
 }
@@ -133,6 +139,21 @@ func (r *Replica) replayLostHeights(reader *codec.Reader) {
 	if r.recovery.hasLostHeights = reader.ReadBool(); reader.Len() != 0 {
 		r.recovery.lostHeight = chain.Height(reader.ReadUint64())
 	}
+	if reader.Len() != 0 {
+		r.recovery.missedHeight = chain.Height(reader.ReadUint64())
+	}
+}
+
+// recordMissedHeight notes an epoch whose end the node fetches after its start. Catch-up omits the heavier certificates of its blocks.
+// The sync that makes those blocks final covers the record.
+func (r *Replica) recordMissedHeight() {
+	firstHeight := r.config.Epochs.GetNetwork().FirstHeight
+	if !r.recovery.hasCaughtUp && r.jobs.running == nil && firstHeight > max(r.recovery.recoveredHeight, r.recovery.missedHeight)+1 {
+		if r.recovery.missedHeight = firstHeight - 1; r.log != nil {
+			r.log.Append(r.encodeLostHeights())
+		}
+	}
+	r.config.Epochs.SetMissedHeight(r.recovery.missedHeight)
 }
 
 // GetLostHeight returns the height at which the node caught up after its last loss of the log, or 0.
@@ -169,6 +190,7 @@ func (r *Replica) evaluateContinuity(state State) Continuity {
 		r.recovery.continuity = ContinuityLost
 		r.config.Listener.OnContinuity(ContinuityLost)
 	}
+	r.recordMissedHeight()
 	r.recovery.hasCaughtUp = r.recovery.hasCaughtUp || r.isCaughtUp(state)
 	if r.recovery.hasCaughtUp && r.recovery.hasLostHeights && r.jobs.running == nil {
 		r.recovery.hasLostHeights, r.recovery.lostHeight = false, r.finalHeights[chain.NetworkThreshold]

@@ -16,4 +16,10 @@
 
 **Cost.** A node whose own threshold a change limits stays in `catching_up` after a loss of data or a late first start, now also across restarts, until it has a later anchor or a lower threshold.
 
+**A node that was absent.** An independent test found the first symptom in a new home from `init`, which has lost nothing, and in every resend. Catch-up omits heavier certificates, so any node that fetches the end of an epoch after its start may lack them.
+It now logs that epoch's last height, and gives `unavailable` up to it. A resend gets the retryable `catching_up` in both cases (`TestLateNodeDoesNotDeclareAnEarlierPaymentUnreachable`, `TestResendIsRetryableAtANodeThatMayLackItsCertificate`).
+
+**Limits.** Such a node does not fetch those certificates: peers offer only their latest of each threshold, and validators prune the others. A client that lists only such nodes still ends its own proof search with `threshold_unreachable`.
+A node that was cut off at the change, without a restart, logs no height.
+
 **Tests.** `TestNodeThatLostDataDoesNotDeclareAnEarlierBlockUnreachable`, `TestLostHeightSurvivesARewriteOfTheLogAtTheHighestThreshold`.

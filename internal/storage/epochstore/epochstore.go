@@ -39,6 +39,7 @@ type Store struct {
 	certifiedHeights []chain.FinalHeights
 	anchor           membership.Anchor
 	pendingEpoch     chain.Epoch
+	missedHeight     chain.Height
 	limits           atomic.Pointer[Limits]
 }
 

@@ -23,6 +23,8 @@ type Limits struct {
 	AnchorEpoch chain.Epoch
 	// PendingEpoch, unless it is 0, has a new transition that the node's first requests to its peers may still raise.
 	PendingEpoch chain.Epoch
+	// MissedHeight is the last block for which other nodes may hold heavier certificates, because this one was absent at the end of its epoch.
+	MissedHeight chain.Height
 	// Transitions has, at each threshold, the first epoch after AnchorEpoch whose transition is below it, or nil.
 	Transitions [chain.MaxThreshold + 1]*membership.Entry
 	// maxHeights applies to the thresholds that have an element of Transitions.
@@ -100,11 +102,19 @@ func (s *Store) SetPendingEpoch(epoch chain.Epoch) {
 	}
 }
 
+// SetMissedHeight sets Limits.MissedHeight.
+func (s *Store) SetMissedHeight(height chain.Height) {
+	if height != s.missedHeight {
+		s.missedHeight = height
+		s.publishLimits()
+	}
+}
+
 // GetLimits returns the limits of the stored transitions. Their heights never fall, unless files are lost.
 func (s *Store) GetLimits() *Limits { return s.limits.Load() }
 
 func (s *Store) publishLimits() {
-	limits, entries := &Limits{PendingEpoch: s.pendingEpoch}, s.history.ListEntries()
+	limits, entries := &Limits{PendingEpoch: s.pendingEpoch, MissedHeight: s.missedHeight}, s.history.ListEntries()
 	if epoch := s.anchor.Epoch; uint64(epoch) < uint64(len(entries)) && entries[epoch].Network.EpochHash == s.anchor.Hash {
 		limits.AnchorEpoch = epoch
 	}
