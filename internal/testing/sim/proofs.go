@@ -78,6 +78,10 @@ func (l listener) checkSummitProof(proof *chain.SummitProof) {
 	if l.run.checkedProofs[key] || graph.Start.ID != proof.Proposal.Body.EraID {
 		return
 	}
+	// A standby keeps its proofs when it discards its DAG. The next node that releases this proof checks its threshold.
+	if graph.FindUnit(proof.Proposal.Creator, proof.Proposal.Sequence, proof.Proposal.ID) == nil {
+		return
+	}
 	l.run.checkedProofs[key] = true
 	l.checkProofThreshold("released proof", graph, proof)
 	l.checkProofThreshold("proof with signers of other proposals", graph, addForeignSigners(graph, proof))
