@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -229,6 +230,8 @@ func (n *Node) callTagged(method, tag string, request Request) *Call {
 	c.recordMutex.Unlock()
 	if epoch := parseLimitingEpoch(&call.Response); epoch != 0 && method != "ListTransitions" {
 		n.callMethod("ListTransitions", Request{FirstEpoch: epoch}) // checkThresholdRefusal needs it.
+	} else if slices.ContainsFunc(call.Response.Results, func(result Result) bool { return result.Reason == "threshold_unreachable" }) {
+		n.callMethod("ListTransitions", Request{FirstEpoch: 1}) // hasLimitingTransition needs it.
 	}
 	return call
 }

@@ -392,8 +392,7 @@ func (k *Checker) checkSubmitResult(call *Call, transfer *Transfer, result *Resu
 	case "invalid_transfer":
 		k.expect(transfer.Amount == 0, "refusal-cause", call, "%s is invalid_transfer with amount %d", id, transfer.Amount)
 	case "threshold_unreachable":
-		// The certificate of a transition has at least the network's threshold.
-		k.expect(len(k.LaterSets) > 0 && getThreshold(call) > 33, "refusal-cause", call, "%s is threshold_unreachable with %d changes of the set", id, len(k.LaterSets))
+		k.expect(k.hasLimitingTransition(call, 0, getThreshold(call)), "refusal-cause", call, "%s is threshold_unreachable, but no transition is below %d%%", id, getThreshold(call))
 	case "fee_too_low":
 		k.expect(transfer.MaxFee < k.Fee, "refusal-cause", call, "%s is fee_too_low with max_fee %d", id, transfer.MaxFee)
 	case "insufficient_funds", "uncovered_limit":

@@ -62,21 +62,28 @@ func (r *Record) verifyTransition(epoch int, encoded []byte) (threshold int, err
 	return max(threshold, 100*(3*weight-total)/(3*total)), nil
 }
 
+// hasLimitingTransition reports whether a recent listing has a verified transition to epoch below threshold. The epoch 0 selects any.
+func (k *Checker) hasLimitingTransition(call *Call, epoch, threshold int) bool {
+	first, _ := slices.BinarySearchFunc(k.Calls, call.Start-maxTransitionAge, func(other *Call, end time.Duration) int { return cmp.Compare(other.End, end) })
+	for _, listing := range k.Calls[first:] {
+		for index, encoded := range listing.Response.Transitions {
+			if listedEpoch := listing.Request.FirstEpoch + index; epoch == 0 || epoch == listedEpoch {
+				if limit, err := k.verifyTransition(listedEpoch, encoded); err == nil && limit < threshold {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // checkThresholdRefusal requires a recorded transition to epoch whose threshold is below that of call.
 func (k *Checker) checkThresholdRefusal(call *Call, epoch int) {
 	threshold := getThreshold(call)
 	if call.Method == "ListAccountTransfers" {
 		threshold = cmp.Or(call.Request.Threshold, k.Nodes[call.Node].Threshold)
 	}
-	first, _ := slices.BinarySearchFunc(k.Calls, call.Start-maxTransitionAge, func(other *Call, end time.Duration) int { return cmp.Compare(other.End, end) })
-	isLimited := slices.ContainsFunc(k.Calls[first:], func(listing *Call) bool {
-		if listing.Request.FirstEpoch != epoch || len(listing.Response.Transitions) == 0 {
-			return false
-		}
-		limit, err := k.verifyTransition(epoch, listing.Response.Transitions[0])
-		return err == nil && limit < threshold
-	})
-	k.expect(isLimited, "P4-reachable-threshold-refused", call, "no transition to epoch %d is below %d%%: %s", epoch, threshold, call.Response.Message)
+	k.expect(k.hasLimitingTransition(call, epoch, threshold), "P4-reachable-threshold-refused", call, "no transition to epoch %d is below %d%%: %s", epoch, threshold, call.Response.Message)
 	var height uint64
 	switch call.Method {
 	case "LookupTransfer":

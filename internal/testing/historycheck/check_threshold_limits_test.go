@@ -45,6 +45,9 @@ func TestRefusedThresholdMustExceedThatOfAVerifiedTransition(t *testing.T) {
 		}
 		test.modifyCalls(refusal, listing)
 		checker := checkRecord(&Record{ChainID: ledger.Network.ChainID.String(), Nodes: set, LaterSets: []ValidatorSet{set}, Calls: []*Call{refusal, listing}})
+		if isLimited := checker.hasLimitingTransition(refusal, 0, refusal.Request.Threshold); isLimited != (test.expectedRule != rule) {
+			t.Errorf("%s: hasLimitingTransition for any epoch is %t", name, isLimited)
+		}
 		for _, candidate := range []string{rule, "error-code failed_precondition"} {
 			if isViolated := len(checker.violations[candidate]) > 0; isViolated != (candidate == test.expectedRule) {
 				t.Errorf("%s: the violated rules are %v, expected %q", name, checker.listFailedRules(), test.expectedRule)
