@@ -158,8 +158,8 @@ func (n *node) GetStatus() api.NodeStatus {
 	return status
 }
 
-// buildStatus also returns the state for health checks and metrics. It differs
-// from status.State only in a validator that signs while its finalized height is outdated.
+// buildStatus also returns the state for health checks and metrics. It differs from status.State only while the
+// finalized height is outdated, in a validator that signs or a node whose threshold a transition limits.
 func (n *node) buildStatus() (api.NodeStatus, replica.State) {
 	current := n.getSnapshot()
 	validators, peers := current.network.Validators, current.listPeers()
@@ -198,8 +198,10 @@ func (n *node) buildStatus() (api.NodeStatus, replica.State) {
 	}
 	// This follows overrideState, since the node still serves requests at lower thresholds.
 	status.IsVoting = status.State == string(replica.StateVoting)
-	if reportLostHeight(&status, n.payments.GetLostHeight()); status.IsVoting {
-		return status, replica.StateVoting
+	serviceState := replica.State(status.State)
+	// If a transition limits its threshold, the node never regains the lost height, and has no further block to fetch.
+	if reportLostHeight(&status, n.payments.GetLostHeight()); status.IsVoting || n.payments.CheckOwnThreshold() != nil {
+		return status, serviceState
 	}
 	return status, replica.State(status.State)
 }
