@@ -56,3 +56,22 @@ and each difference has a standard error of 6,000.
 A second such build, offered 260,000 or 300,000, switched between the API's budget, a threefold one and uncharged waits, and again doubled the pools half of the time. All six runs degraded, five of them to 150,000 a second or less,
 with over 300,000 waiting submissions. The budget had been the admission control. I infer that transfers which wait for seconds are hedged and then take space in several parts, and each round scans the whole pool.
 So the budget itself stays as it is. The [fourth part](#saturation), which I found later, explains some of that loss.
+
+## Recovery at a lower rate
+
+`peak-recovery` runs at 70% of the rate of `peak`, offers 1.5 times that rate for 30 s, and returns. The checker's recovery rule applies. It has not been run at full size.
+In these runs the four validators shared two cores, and two clients and the archive two others. The scenario lacked `hosts`, and `--rate` scaled it. Each row is one run, on a machine that other jobs overloaded.
+
+| verifier | rate, and in the overload | final per second in each 10 s of the backlog | end of the backlog, after that of the overload | p99 before and after, ms | checker |
+| --- | --- | --- | --- | --- | --- |
+| `avx2` | 19,000; 35,000 | 29,000 | 10 s | 617, 171 | clean |
+| `avx2` | 21,000; 45,000 | 32,300 to 41,200 | 23 s | 427, 196 | clean |
+| `avx512-ifma` | 28,000; 60,000 | 32,700 to 44,100 | 52 s | 908, 609 | clean |
+| `avx512-ifma` | 32,000; 69,000 | 52,700, falling to 30,700 | not within 95 s | | one period at 79% of the capacity; all transfers final |
+| `avx512-ifma` | the same, for 100 s | 29,100 to 37,400 | not within 70 s | | the backlog outlasted the run (P11) |
+
+So the network recovers at up to about 70% of the rate at which it drains. At 32,000 a second it had kept up before the overload, with 85% of its cores' time, and afterwards drained slowly or not at all.
+A probe of 20 s at 50,000 a second with `avx2` also fell from 33,200 to 22,800.
+
+The CPU time per transfer varied from 8 to 19 µs within one backlog, and we did not separate the other jobs' part in that. Saturated blocks came two to five times a second.
+A profile of them has no single cause: 22% for signatures, 10% for map lookups, 8% for building parts and 6% for the collector. Nothing was changed.
