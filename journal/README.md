@@ -164,6 +164,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The advice after two exports paid twice](bugs/advice-after-two-exports.md)
 - [A final transfer was not found if all queried nodes lagged](bugs/all-queried-nodes-lagged.md)
 - [`verify` accepted a proof file with a false amount](bugs/ambiguous-json.md)
+- [An anchored balance file gave a wrong spendable balance](bugs/anchored-balance-before-its-anchor.md)
 - [A proof file outlived its anchor](bugs/anchored-file-outlived-its-anchor.md)
 - [With an anchor's summary hash, a history downloaded every header](bugs/anchored-history-linked-every-header.md)
 - [Anonymous calls rebuilt all missing seals ahead of accounts](bugs/anonymous-calls-rebuilt-all-seals.md)
@@ -172,6 +173,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The archive of an exported chain proved no past balance, and lacked the last block](bugs/archive-of-an-exported-chain.md)
 - [An archive's source could fill its log and memory](bugs/archive-source-filled-the-log.md)
 - [An archive followed the redirects of its source](bugs/archive-source-redirects.md)
+- [An archive was ready before a filled gap was indexed](bugs/archive-was-ready-before-its-index.md)
 - [An archive was ready although it could not give all its proofs](bugs/archive-was-ready-without-its-proofs.md)
 - [An archive that lost its configuration pruned its history](bugs/archive-without-configuration.md)
 - [The final audit stalled 300 validators on one machine](bugs/audit-on-one-disk.md)
@@ -181,9 +183,11 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A successor proved the exported balance for earlier times](bugs/balance-before-the-genesis.md)
 - [A voting node gave `no_quorum` for a balance](bugs/balance-error-named-the-wrong-cause.md)
 - [`account --at --out` wrote a file that `verify` refused](bugs/balance-file-that-verify-refused.md)
+- [On a narrow link, a deposit stream stayed on the blocks](bugs/blocks-filled-a-narrow-link.md)
 - [Stored blocks had no proof](bugs/blocks-without-proofs.md)
 - [The testbed's audit and the devnet failed on a node that was briefly unavailable](bugs/brief-unavailability-in-tools.md)
 - [A broken datagram path lost messages for 27 s](bugs/broken-datagram-path-lost-messages.md)
+- [A canceled stream of a test stayed open](bugs/canceled-test-stream-stayed-open.md)
 - [A new observer rarely reached 50%](bugs/certificate-in-a-gap-starved-an-observer.md)
 - [A late upgrade deleted the certificate of the last blocks](bugs/certificate-only-segment.md)
 - [Over two sites, clients and observers did not reach 50%](bugs/certificates-over-several-sites.md)
@@ -212,6 +216,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [UDP loss near a bare quorum slowed the chain severalfold](bugs/datagram-pause-never-grew.md)
 - [A dead connection to a peer of the second version confirmed a start](bugs/dead-connection-confirmed-a-start.md)
 - [A deposit stream accepted a position of the exported chain](bugs/deposit-position-of-an-exported-chain.md)
+- [A TypeScript deposit stream leaked memory for each page](bugs/deposit-stream-leaked-into-its-signal.md)
 - [A devnet left its directory after SIGHUP](bugs/devnet-hangup.md)
 - [The dial timeout covered the name lookup](bugs/dial-timeout-and-dns.md)
 - [Validators that each lacked another block stalled](bugs/different-damaged-blocks.md)
@@ -321,7 +326,9 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A layered bomb cost some nodes twice as much as others](bugs/layered-bomb-pages.md)
 - [A rebuild of the ledger executed an adopted block](bugs/ledger-rebuild-executed-an-adopted-block.md)
 - [A damaged ledger waited for an operator, and damaged blocks for a reader](bugs/ledger-rebuild.md)
+- [A node that repaired its ledger responded `halted`](bugs/ledger-repair-reported-halted.md)
 - [A light change removed or hid the proofs of earlier blocks](bugs/light-change-removed-proofs.md)
+- [A node with a limited threshold stayed unready after a loss of data](bugs/limited-node-stayed-unready.md)
 - [Symbolic links split the record of a key's nonces](bugs/linked-nonce-files.md)
 - [`load` failed with many accounts, and kept funds after an overload](bugs/load-lookups-and-refund.md)
 - [One long catch-up response left an archive without proofs](bugs/long-chain-of-commits.md)
@@ -338,6 +345,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A node refused the lowered fee that it had announced](bugs/lowered-fee-was-refused.md)
 - [One lying node decided reads in a stall of 3 s](bugs/lying-node-in-a-short-stall.md)
 - [A restart on saturated cores exceeded 256 MiB](bugs/memory-of-a-replay.md)
+- [A sustained overload exceeded 256 MiB](bugs/memory-of-an-overload.md)
 - [An index accepted a page of another file](bugs/misplaced-index-page.md)
 - [A resumption of 11 rounds after a missed summit](bugs/missed-summits.md)
 - [Narrowing its range did not free the full disk of an archive](bugs/narrowed-archive-on-a-full-disk.md)
@@ -407,6 +415,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Private proposals on narrow uplinks delay a resumption beyond 10 s](bugs/private-proposals-delay-a-resumption.md)
 - [A datagram test waited for a probe that was never sent](bugs/probe-behind-stream-data.md)
 - [A proof request called a stored block pruned](bugs/proof-beyond-a-gap.md)
+- [The simulator panicked on a proof whose DAG was discarded](bugs/proof-check-after-a-discarded-dag.md)
 - [The split of an archive hid the proofs of high thresholds](bugs/proof-in-the-next-range.md)
 - [A node without a quorum denied the proof of a final transfer](bugs/proof-not-found-without-a-quorum.md)
 - [Readers above 33% stopped for good after a long outage](bugs/proofs-after-a-long-outage.md)
@@ -422,6 +431,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A rebuild kept its validator stopped after the chain had resumed](bugs/rebuild-after-a-resumption.md)
 - [The rebuild of a ledger exceeded the disk cap](bugs/rebuild-beyond-the-cap.md)
 - [A rebuild missed the units that standbys held](bugs/rebuild-missed-units-at-standbys.md)
+- [A rebuild of past states repeated a damaged start, and kept a full disk](bugs/rebuild-repeated-a-damaged-start.md)
 - [A rebuild replaced final blocks](bugs/rebuild-replaces-final-blocks.md)
 - [A rebuilt validator signed twice, or the rebuild never ended](bugs/rebuild-signs-twice.md)
 - [A rebuild refused without a direct link to every validator](bugs/rebuild-without-a-direct-link.md)
@@ -436,6 +446,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A validator that rejoined went back to the start of the era](bugs/rejoining-validator-went-back.md)
 - [Accepted transfers that reached no leader](bugs/relayed-entries.md)
 - [A start needed direct links](bugs/relayed-start-up.md)
+- [Release 0.5.0 opened an upgraded home](bugs/release-opened-an-upgraded-home.md)
 - [Only a removed validator had the last blocks of its epoch](bugs/removed-validator-held-the-last-blocks.md)
 - [A removed validator needed an observer slot to deliver its transition](bugs/removed-validator-needed-an-observer-slot.md)
 - [A repair deleted intact blocks that it could not verify yet](bugs/repair-keeps-unproven-frames.md)
@@ -517,6 +528,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [A standby responded for its holder in a rebuild](bugs/standby-passed-the-rebuild-guard.md)
 - [A standby that reached only standbys did not take over](bugs/standby-reached-only-standbys.md)
 - [A restarted standby's address record hid its holder's](bugs/standby-record-did-not-reach-its-holder.md)
+- [A standby requested the lease of a holder that was not silent](bugs/standby-requested-the-lease-in-a-stall.md)
 - [Standbys kept the holders of two sites apart](bugs/standbys-kept-holders-apart.md)
 - [Standbys lowered the read barrier](bugs/standbys-lowered-the-read-barrier.md)
 - [A star stayed slow after a stalled connection](bugs/star-stayed-slow-after-a-stall.md)
@@ -550,6 +562,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [The TypeScript verifier accepted the expiry of an applied transfer](bugs/typescript-expiry-of-a-nonce-transfer.md)
 - [One lying node gave the TypeScript client an outdated balance](bugs/typescript-outdated-balance.md)
 - [The TypeScript client proved each expiry with its own call](bugs/typescript-proved-expiries-singly.md)
+- [The TypeScript verifier refused files that Go writes](bugs/typescript-refused-anchored-files.md)
 - [One response ended the Node.js process](bugs/typescript-response-exhausted-the-heap.md)
 - [One open request blocked a wallet with an external signer](bugs/unbounded-height-query.md)
 - [The client passed on fields that it could have checked](bugs/unchecked-fields.md)

@@ -14,7 +14,7 @@ Connecting to a quorum then took 4 to 6 s, the remaining peers 2 s, and the firs
 
 A start now logs the duration of each step.
 
-**Result.** In one run with a real loss, the first result came after 12.9 s, against a target of 12. The median validator opened its stores in 3.2 s, had a quorum after 8.9 s and resumed after 10.9 s.
+**Result.** With a real loss, the first result came after 13.4 s, against a target of 12. It took 12.9 s in an earlier run, which was invalid because attackers fell behind their schedule. There, the median validator opened its stores in 3.2 s, had a quorum after 8.9 s and resumed after 10.9 s.
 In `burst-wide` with 8 million accounts, 14 starts of crashed validators took 0.7 to 4.1 s. One had taken 27 s in a run without these changes.
 
 **Cost.** A flush writes the changed levels of the recent changes again, which is why the limit follows their size. `BenchmarkExecution` with five ledgers, one run each on a busy machine:
