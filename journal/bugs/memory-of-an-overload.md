@@ -13,7 +13,7 @@ The largest part of the live heap, 22 to 29 MB, was the recent changes. Their 12
 **Fix.** A run leaves the heap at 32 KiB. Its file is page cache, which the kernel can reclaim.
 
 **Rerun.** Four validators with 8 million accounts shared four cores with their clients. A ballast in the heap stood for the state of a large network. Each row is one run.
-Other jobs loaded the machine, more so before the fix. The runs with 300 validators were not repeated.
+Other jobs loaded the machine, and in the first two pairs more so before the fix. The runs with 300 validators were not repeated.
 
 | ballast, offered rate | build | peak live heap, MiB | peak resident, MiB | final per second |
 | --- | --- | --- | --- | --- |
@@ -21,11 +21,16 @@ Other jobs loaded the machine, more so before the fix. The runs with 300 validat
 | | after | 137 | 241 | 28,400 |
 | 55 MiB, 36,000/s | before | 266 | 351 | 28,500 |
 | | after | 169 | 254 | 35,300 |
+| the same, in the other order | before | 235 | 312 | 25,900 |
+| | after | 259 | 304 | 26,100 |
+
+So the fix adds a margin of about 18 MiB, and sets no bound. In three of the four runs with 55 MiB, one of them after the fix, the collector ran continuously and the throughput halved.
 
 **Cost.** A block writes a temporary file from about 210,000 changed accounts in a snapshot interval, instead of 840,000. That took 1.2% and 4.9% of a validator's CPU time in two profiles at up to 31 blocks a second,
 and so up to 1 ms per block, mostly for the file's creation. A saturated network has fewer blocks.
 
-**What remains.** The replay set takes 37 bytes per transfer of an expiry window, so above about 35,000 transfers a second it can outgrow the figure. Every transfer searches it at a random position, so in a file it would stay resident too. That was not built.
+**What remains.** Nothing reduces the admitted load when the live heap nears the limit. A limit that follows the live heap beyond `runtime.memory_limit` might keep the throughput, but not the figure; it was not tried.
+The replay set takes 37 bytes per transfer of an expiry window, so above about 35,000 transfers a second it can outgrow the figure. Every transfer searches it at a random position, so in a file it would stay resident too. That was not built.
 
 **Tests.** `TestRecentChangesOfABurstStayWithinTheirHeapBudget` counts 8.5 MB at the peak, and 25.7 MB without the fix. `TestMemoryLimitLeavesRoomForTheReplaySetAndTheExecutable` adds up the budget for the measured live heaps,
 and `TestKnownIssueReplaySetOfAFastNetworkExceedsTheMemoryFigure` does so at 50,000 a second.
