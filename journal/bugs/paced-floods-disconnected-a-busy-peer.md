@@ -4,11 +4,10 @@
 
 **Cause.** A peer with a small debt drew on the reserve for every packet, but was disconnected only at the full debt. So flooders emptied the reserve at no risk. The verdict then fell on whoever sent next.
 
-**Fix.** Only packets beyond the full debt draw on the reserve. When it is empty, the peer that has drawn the most in the last ten minutes or so loses its access, whoever has sent the packet.
+**Partial fix.** Only packets beyond the full debt draw on the reserve, so flooders must exceed their share and risk a disconnection. A suspension is no longer renewed: that of a heavy leader, which always exceeds its share, never ended.
 
-**Failed options.** Returning that peer's draws to the reserve let 11 of 98 flooders stay instead of 10. With a memory of one minute, an honest burst of 7 s outweighed each flooder.
+**Failed attempt.** The empty reserve suspended the peer that had drawn the most in the last ten minutes or so. An independent test of recovery showed that this is the heaviest honest leader, at every small validator at once. With two validators of 30% among 300, one flood of 5 s reduced the blocks per 20 s from 680 to 63, long after its end. The attempt was reverted. With a memory of one minute, an honest burst of 7 s outweighed each flooder.
 
-**Test.** `TestPacedFloodersDoNotGetABusyPeerDisconnected`.
+**Tests.** `TestFloodersAtTheirShareDoNotGetABusyPeerDisconnected`, `TestEarlierPacketsOfAHeavyLeaderDoNotMakeItAFlooder` and `TestSuspensionOfAHeavyLeaderEnds`.
 
-**Limit.** A node sees only counts. Flooders that begin just before an honest peer's burst have each drawn less than it, and together can still empty the reserve.
-In `TestKnownIssueNewFloodersGetABusyPeerDisconnected`, 99 of them start 2 s earlier, and the honest peer is disconnected after 2.5 s.
+**Limit.** A node sees only counts, so it disconnects the peer whose packet finds the reserve empty. Two expected-failure tests show it, for paced and for new flooders.

@@ -37,5 +37,5 @@ With 66 real processes, `packet-flood` had all 9 flooders disconnected and no ho
 ## What beats it
 
 - `paced_flood` stays below the limit. A third of 300 validators can then send 550 packets a second instead of 10,000.
-- A busy honest peer that has drawn [more than any flooder](../bugs/paced-floods-disconnected-a-busy-peer.md) is disconnected for 10 s when the reserve is empty, and fetches from others.
+- Flooders above their share can keep the reserve empty. A [busy honest peer](../bugs/paced-floods-disconnected-a-busy-peer.md) is then disconnected for 10 s whenever it exceeds its share in the next minute, and fetches from others.
 - Datagrams and connection attempts from any host cost the kernel the same. Only a firewall stops those.

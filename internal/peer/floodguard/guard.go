@@ -4,8 +4,8 @@
 // Honest validators need high rates too, but only a few at a time. So the guard limits their sum:
 //  1. Each peer has an equal share of totalRate, and more for each request that it is sent and each turn of this node.
 //  2. Beyond that and a debt of maxDebt it draws on a reserve of all peers, which gains the shards of each decoded broadcast.
-//  3. When the reserve is empty, the peer that has recently drawn the most is suspended for suspensionDuration.
-//  4. A suspended peer that exceeds its share is a flooder.
+//  3. A peer that draws on the empty reserve is a flooder.
+//  4. It has no access to the reserve for suspensionDuration, and is a flooder whenever it exceeds its share in that time.
 //
 // journal/decisions/packet-floods.md has the measurements.
 package floodguard
@@ -30,8 +30,6 @@ const (
 	shareBurst, maxDebt     = 16, 8
 	reserveBurst            = 300
 	suspensionDuration      = time.Minute
-	// drawnHalfLife is long, so that a flood at a low rate outweighs the burst of an honest peer.
-	drawnHalfLife = 10 * time.Minute
 	// turnPacketCount covers a peer's forward, its unit and its top-ups.
 	turnPacketCount = 4
 	// packetInterval is the time within which the messages of one peer count as one packet, as a backlog must.
@@ -48,8 +46,6 @@ type peerState struct {
 	share tokenbucket.Bucket
 	// nextPacketAt is the time from which a message counts as a new packet.
 	nextPacketAt, suspendedUntil time.Duration
-	// drawnCount is the number of its packets that the reserve has paid for. It halves in each drawnHalfLife.
-	drawnCount int64
 }
 
 // Guard counts the packets of validators. It is safe for concurrent use.
@@ -57,8 +53,6 @@ type Guard struct {
 	mutex   sync.Mutex
 	peers   []peerState
 	reserve tokenbucket.Bucket
-	// nextDecayAt is the time at which each drawnCount halves next.
-	nextDecayAt time.Duration
 }
 
 // GetShareRate returns the rate that each of validatorCount validators may always use.
@@ -118,35 +112,15 @@ func (g *Guard) RecordMessage(now time.Duration, peer transport.PeerID) error {
 	if tokenCount > -maxDebt {
 		state.share.TakeTokens(now, 1)
 	}
-	isSuspended := now < state.suspendedUntil
-	if tokenCount > 0 || (!isSuspended && (tokenCount > -maxDebt || g.tryDrawReserve(now, state))) {
+	switch {
+	case tokenCount > 0:
+		return nil
+	case now < state.suspendedUntil:
+		// The suspension is not renewed: that of a heavy honest leader, which always exceeds its share, would never end.
+		return ErrFlood
+	case tokenCount > -maxDebt || g.reserve.TryTakeTokens(now, 1):
 		return nil
 	}
 	state.suspendedUntil = now + suspensionDuration
 	return ErrFlood
-}
-
-// tryDrawReserve takes one packet for drawer. It fails only if the reserve is empty and no peer has drawn more than drawer.
-func (g *Guard) tryDrawReserve(now time.Duration, drawer *peerState) bool {
-	if now >= g.nextDecayAt {
-		halvingCount := 1 + (now-g.nextDecayAt)/drawnHalfLife
-		for index := range g.peers {
-			g.peers[index].drawnCount >>= halvingCount
-		}
-		g.nextDecayAt = now + drawnHalfLife
-	}
-	if !g.reserve.TryTakeTokens(now, 1) {
-		heaviest := drawer
-		for index := range g.peers {
-			if g.peers[index].drawnCount > heaviest.drawnCount {
-				heaviest = &g.peers[index]
-			}
-		}
-		heaviest.drawnCount, heaviest.suspendedUntil = 0, now+suspensionDuration
-		if heaviest == drawer {
-			return false
-		}
-	}
-	drawer.drawnCount++
-	return true
 }

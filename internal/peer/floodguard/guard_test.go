@@ -48,30 +48,77 @@ func TestOnlyManyUnsolicitedPeersAboveTheirSharesAreFlooders(t *testing.T) {
 	}
 }
 
-// The flooders use up their bursts, and then send at their share or take nearly all of the reserve's rate.
-func TestPacedFloodersDoNotGetABusyPeerDisconnected(t *testing.T) {
+// findDisconnectionBesidePacedFlooders returns an error if a peer with a burst of 50 packets a second for 10 s is disconnected.
+// 99 flooders use up their bursts, and then send at their share and take reserveFraction of ReserveRate.
+func findDisconnectionBesidePacedFlooders(t *testing.T, reserveFraction float64) error {
+	t.Helper()
 	const validatorCount, flooderCount, busyRate, busyStart, busyEnd = 300, 99, 50, 5 * time.Minute, 5*time.Minute + 10*time.Second
 	const busyPeer = transport.PeerID(flooderCount)
-	shareRate := float64(GetShareRate(validatorCount))
-	for _, flooderRate := range []float64{shareRate, shareRate + 0.98*ReserveRate/flooderCount} {
-		var guard Guard
-		guard.SetValidatorCount(validatorCount)
-		sentCounts := make([]float64, flooderCount)
-		for now := packetInterval; now < busyEnd; now += packetInterval {
-			for peer := range busyPeer {
-				offset := float64(peer) / flooderCount
-				if sentCounts[peer] >= shareBurst+maxDebt/2+offset+flooderRate*now.Seconds() {
-					continue
-				}
-				sentCounts[peer]++
-				if err := guard.RecordMessage(now, peer); err != nil && now < busyStart {
-					t.Fatalf("rate %.2f: flooder %d is disconnected at %s, expected it to stay below the limit", flooderRate, peer, now)
-				}
+	flooderRate := float64(GetShareRate(validatorCount)) + reserveFraction*ReserveRate/flooderCount
+	var guard Guard
+	guard.SetValidatorCount(validatorCount)
+	sentCounts := make([]float64, flooderCount)
+	for now := packetInterval; now < busyEnd; now += packetInterval {
+		for peer := range busyPeer {
+			offset := float64(peer) / flooderCount
+			if sentCounts[peer] >= shareBurst+maxDebt/2+offset+flooderRate*now.Seconds() {
+				continue
 			}
-			if now >= busyStart && now%(time.Second/busyRate) == 0 && guard.RecordMessage(now, busyPeer) != nil {
-				t.Fatalf("rate %.2f: the busy peer is disconnected after %s", flooderRate, now-busyStart)
+			sentCounts[peer]++
+			if err := guard.RecordMessage(now, peer); err != nil && now < busyStart {
+				t.Fatalf("rate %.2f: flooder %d is disconnected at %s, expected it to stay below the limit", flooderRate, peer, now)
 			}
 		}
+		if now >= busyStart && now%(time.Second/busyRate) == 0 && guard.RecordMessage(now, busyPeer) != nil {
+			return fmt.Errorf("rate %.2f: the busy peer is disconnected after %s", flooderRate, now-busyStart)
+		}
+	}
+	return nil
+}
+
+func TestFloodersAtTheirShareDoNotGetABusyPeerDisconnected(t *testing.T) {
+	testutil.RequireNoError(t, findDisconnectionBesidePacedFlooders(t, 0))
+}
+
+func TestKnownIssuePacedFloodersGetABusyPeerDisconnected(t *testing.T) {
+	testutil.ExpectFailure(t, "the peer whose packet finds the reserve empty is disconnected", func() error { return findDisconnectionBesidePacedFlooders(t, 0.98) })
+}
+
+// heavyLeaderInterval is the time between the proposals of a leader with 30% of the weight. They exceed its share.
+const heavyLeaderInterval = 100 * time.Millisecond
+
+func TestEarlierPacketsOfAHeavyLeaderDoNotMakeItAFlooder(t *testing.T) {
+	const leader, flooder, floodStart = 0, 1, 5 * time.Minute
+	var guard Guard
+	guard.SetValidatorCount(300)
+	isFlooderConnected := true
+	for now := packetInterval; now < floodStart+time.Minute; now += packetInterval {
+		if now%heavyLeaderInterval == 0 && guard.RecordMessage(now, leader) != nil {
+			t.Fatalf("the leader is disconnected %s after the start of the flood", now-floodStart)
+		}
+		if now >= floodStart && isFlooderConnected {
+			isFlooderConnected = guard.RecordMessage(now, flooder) == nil
+		}
+	}
+	if isFlooderConnected {
+		t.Error("the flooder is connected, expected it to empty the reserve")
+	}
+}
+
+func TestSuspensionOfAHeavyLeaderEnds(t *testing.T) {
+	var guard Guard
+	guard.SetValidatorCount(300)
+	now := time.Second
+	for guard.RecordMessage(now, 0) == nil {
+		now += packetInterval
+	}
+	for suspensionEnd := now + suspensionDuration; now < 5*suspensionDuration; now += heavyLeaderInterval {
+		if guard.RecordMessage(now, 0) == nil {
+			continue
+		} else if now >= suspensionEnd {
+			t.Fatalf("the leader is disconnected at %s, expected its suspension to end at %s", now, suspensionEnd)
+		}
+		now += MinBackoff
 	}
 }
 
@@ -96,7 +143,7 @@ func findBusyPeerDisconnection(flooderCount transport.PeerID) error {
 
 func TestKnownIssueNewFloodersGetABusyPeerDisconnected(t *testing.T) {
 	testutil.RequireNoError(t, findBusyPeerDisconnection(0))
-	testutil.ExpectFailure(t, "each flooder has drawn less of the reserve than the honest burst", func() error { return findBusyPeerDisconnection(99) })
+	testutil.ExpectFailure(t, "the peer whose packet finds the reserve empty is disconnected", func() error { return findBusyPeerDisconnection(99) })
 }
 
 func TestBacklogCountsAsOnePacket(t *testing.T) {
