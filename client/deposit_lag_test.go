@@ -210,3 +210,30 @@ func TestBlocksThatLoseTimeLeaveTheLinkToTheHistories(t *testing.T) {
 		}
 	})
 }
+
+func TestStallDoesNotPauseTheBlocksOfACurrentDepositStream(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const stallDuration, blockInterval, stallHeight, lastHeight = archiveTimeout + 2*time.Second, time.Second, 10, 20
+		ledger := buildChain(t, 1)
+		client, _ := startClient(t, ledger, Config{}, slowReadBackend{ledger, time.Minute})
+		var appendedAt time.Time
+		for page, err := range client.StreamDeposits(t.Context(), DepositRange{Addresses: []Address{getTestAddress(1)}}) {
+			expectNoError(t, err)
+			if delay := time.Since(appendedAt); page.Next.Height > stallHeight && delay > blockInterval {
+				t.Fatalf("block %d took %s, expected at most %s", page.Next.Height-1, delay, blockInterval)
+			} else if page.Next.Height > lastHeight {
+				break
+			}
+			// The first block after the stall has the time of its start.
+			interval, clockChange := blockInterval, time.Duration(0)
+			switch page.Next.Height {
+			case stallHeight:
+				interval, clockChange = stallDuration, -stallDuration
+			case stallHeight + 1:
+				clockChange = stallDuration
+			}
+			appendedAt = time.Now().Add(interval)
+			time.AfterFunc(interval, func() { ledger.AdvanceTime(clockChange) })
+		}
+	})
+}

@@ -133,7 +133,7 @@ type countedPage struct {
 	err     error
 }
 
-// lagTrend has the lowest lag of a run of blocks, and the time of that measurement.
+// lagTrend has the lowest lag of a run of lagging pages of blocks, and the time of that measurement.
 type lagTrend struct {
 	minLag     time.Duration
 	measuredAt time.Time
@@ -142,8 +142,9 @@ type lagTrend struct {
 func startLagTrend(pageTime time.Time) lagTrend { return lagTrend{time.Since(pageTime), time.Now()} }
 
 // recordPage returns for how long the lag has grown, if by over archiveTimeout, and otherwise 0.
+// The first lagging page only starts the trend: after a stall of the chain, even the latest block is old.
 func (t *lagTrend) recordPage(pageTime time.Time) time.Duration {
-	if lag := time.Since(pageTime); lag <= t.minLag {
+	if lag := time.Since(pageTime); lag <= t.minLag || t.minLag <= archiveTimeout {
 		*t = startLagTrend(pageTime)
 	} else if lag-t.minLag > archiveTimeout {
 		return time.Since(t.measuredAt)
@@ -191,7 +192,7 @@ func (r *depositReader) readHistoriesOrBlocks(ctx context.Context) error {
 	var blockErr error
 	endHeight := first + max(length, minCatchUpLength) // No page of the histories reaches it.
 	if blockContext.Err() == nil {
-		trend := startLagTrend(r.pageTime)
+		var trend lagTrend
 		blockErr = r.readBlocks(blockContext, func() bool {
 			nextHeight.Store(uint64(r.next.Height))
 			if pause := min(trend.recordPage(r.pageTime), maxBlockPause); pause > 0 {

@@ -4,10 +4,12 @@
 
 **Cause.** [The race of the histories against the blocks](throttled-deposit-streams.md) assumed that neither slows the other. The blocks filled the link, so each later attempt of the histories timed out or was overtaken, and the blocks alone were slower than the chain.
 
-**Fix.** Both clients track the lowest lag of a run of blocks. Once the lag is 5 s above it, the blocks pause for as long as it has grown, at most a minute. The running attempt of the histories, or a new one, then has the link alone. The pause ends with their failure.
+**Fix.** Both clients track the lowest lag of a run of blocks that are over 5 s old. Once the lag is 5 s above it, the blocks pause for as long as it has grown, at most a minute. The running attempt of the histories, or a new one, then has the link alone. The pause ends with their failure.
 
 A pause after every run was rejected: beside a slow archive, it would halve the speed of blocks that are catching up.
 
-**Tests.** `TestBlocksThatLoseTimeLeaveTheLinkToTheHistories`, and "blocks that lose time leave the link to the histories" in `deposit-lag.test.ts`. In the original case, both clients are current again within 10 s of the restart.
+The first version also counted current blocks. An independent test of the clients showed that the old block after one stall of 7 s then paused a current stream for 13 to 47 s beside a slow archive. The first lagging page now only starts the measurement.
+
+**Tests.** `TestStallDoesNotPauseTheBlocksOfACurrentDepositStream`, `TestBlocksThatLoseTimeLeaveTheLinkToTheHistories`, and their counterparts in `deposit-lag.test.ts`.
 
 **Cost.** While the blocks are slower than the chain, a slow or lying archive can take up to half of their time.

@@ -92,7 +92,7 @@ export class DepositReader {
   #finalHeight = 0;
   /** The time of the last page's last block. */
   #pageTimeMs = Infinity;
-  /** The lowest lag of the current run of blocks, and the time of that measurement. */
+  /** The lowest lag of the current run of lagging pages of blocks, and the time of that measurement. */
   #lagTrend?: { readonly minLagMs: number; readonly measuredAtMs: number };
   /** No blocks are read beside the histories before this time. */
   #blockPauseEndMs = 0;
@@ -192,7 +192,8 @@ export class DepositReader {
   /** Blocks that are slower than the chain may fill the link, so they pause for the histories as long as their lag has grown. */
   #updateLagTrend(): void {
     const [lagMs, nowMs] = [Date.now() - this.#pageTimeMs, performance.now()];
-    if (!this.#lagTrend || lagMs <= this.#lagTrend.minLagMs) {
+    // The first lagging page only starts the trend: after a stall of the chain, even the latest block is old.
+    if (!this.#lagTrend || lagMs <= this.#lagTrend.minLagMs || this.#lagTrend.minLagMs <= MAX_LAG_MS) {
       this.#lagTrend = { minLagMs: lagMs, measuredAtMs: nowMs };
     } else if (lagMs - this.#lagTrend.minLagMs > MAX_LAG_MS) {
       this.#blockPauseEndMs = nowMs + Math.min(nowMs - this.#lagTrend.measuredAtMs, MAX_BLOCK_PAUSE_MS);
@@ -249,7 +250,6 @@ export class DepositReader {
   }
 
   #queryBlocks(from: Position, signal: AbortSignal): Promise<BlockPage> {
-    if (!this.#lagTrend && this.#pageTimeMs < Infinity) this.#updateLagTrend();
     const [isLagging, firstNodes] = [Date.now() - this.#pageTimeMs > SOURCE_REVIEW_INTERVAL_MS, [] as ApiNode[]];
     if (isLagging && performance.now() - this.#reviewedAtMs > SOURCE_REVIEW_INTERVAL_MS) {
       const others = this.chain.nodeSet.nodes.filter((node) => node !== this.#sources.pages);

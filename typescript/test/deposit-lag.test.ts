@@ -94,6 +94,29 @@ test("blocks that lose time leave the link to the histories", async (context) =>
   assert.deepEqual(heights, [FIRST_HEIGHT + 1, FIRST_HEIGHT + 2, FIRST_HEIGHT + 3, FINAL_HEIGHT + 1]);
 });
 
+test("a stall does not pause the blocks of a current stream", async (context) => {
+  const [stallHeight, stallMs, blockService] = [FIRST_HEIGHT + 3, 7000, serveBlocks(1, 0)];
+  const getDuration = performance.now.bind(performance);
+  let [lagMs, skippedMs, stateCallCount] = [0, 0, 0];
+  context.mock.method(Date, "now", () => blocks.get(FINAL_HEIGHT)!.fields.timeMs + lagMs);
+  context.mock.method(performance, "now", () => getDuration() + skippedMs);
+  const heights = await listPageEnds(1, 10, {
+    ...blockService,
+    // The first block after the stall has the time of its start.
+    readBlocks: (request, callContext) => {
+      lagMs = Number(request.range!.fromHeight) === stallHeight ? stallMs : 0;
+      skippedMs += lagMs;
+      return blockService.readBlocks!(request, callContext);
+    },
+    getAccountProofs: (request, callContext) => {
+      stateCallCount++;
+      return blockService.getAccountProofs!(request, callContext);
+    },
+  });
+  // A pause would start a second attempt of the histories.
+  assert.deepEqual([heights.at(-1), skippedMs, stateCallCount], [FIRST_HEIGHT + 10, stallMs, 1]);
+});
+
 test("a stream leaves nothing in its signal, which still ends it", async (context) => {
   // On Node.js 20, each call leaves an entry in its signals.
   const combineSignals = context.mock.method(AbortSignal, "any");
