@@ -148,6 +148,9 @@ func TestPaymentSignedAtTheStartOfAStallIsSignedAgain(t *testing.T) {
 				} else {
 					result, err = wallet.SendPayment(t.Context(), testPayment, SubmitOptions{})
 				}
+				if result.SendCount == 0 {
+					t.Errorf("a payment is %s with SendCount 0, expected at least 1", result.Status)
+				}
 				if result.Status == StatusFinal {
 					finalCount.Add(1)
 				} else if err != nil || result.Status != StatusExpired {
