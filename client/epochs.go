@@ -40,7 +40,8 @@ type Anchor struct {
 	// ConfirmedAt is a time at which the epoch was current. The trust period begins then.
 	ConfirmedAt time.Time
 	// SummaryHash is optional, and covers the epoch's validators and parameters. With it, the client needs the earlier transitions
-	// only for earlier blocks. A proof file of a later block then omits them, so its verifier needs such an anchor too, which may have expired.
+	// only for earlier blocks. A proof file of a later block then omits them, so its verifier needs such an anchor too.
+	// An expired anchor verifies only the files that start at its own epoch.
 	SummaryHash Hash
 }
 

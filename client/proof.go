@@ -171,14 +171,16 @@ func verifyFile[Decoded, Verified any](
 ) (*Verified, error) {
 	threshold, thresholdErr := resolveThreshold(threshold)
 	trusted, err := importNetwork(network)
-	// A file that starts at an anchor has no other root of trust, so that anchor counts at any age, as the genesis does.
-	if err == nil && network.Anchor.isExplicit() && network.Anchor.SummaryHash == (Hash{}) {
-		err = trusted.CheckTrustPeriod(types.NewTimestamp(network.Anchor.ConfirmedAt), types.NewTimestamp(time.Now()))
-	}
 	if err := errors.Join(thresholdErr, err); err != nil {
 		return nil, err
 	}
 	decoded, err := decode(contents, trusted)
+	// A file that starts at the anchor's own epoch may have no other root of trust, so only it is exempt from the trust period.
+	if network.Anchor.isExplicit() && !trusted.HasAnchorSummary() {
+		if err := trusted.CheckTrustPeriod(types.NewTimestamp(network.Anchor.ConfirmedAt), types.NewTimestamp(time.Now())); err != nil {
+			return nil, err
+		}
+	}
 	if err != nil {
 		return nil, markMalformed(err)
 	}

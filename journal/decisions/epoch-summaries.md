@@ -22,7 +22,7 @@ Only the last was built. The others fail by argument.
 - A client that meets an earlier block fetches all transitions, and checks them as before. The summary of an earlier epoch would not do: the anchor does not cover the keys that were replaced since.
 - A search by time first compares with the anchor's first block. Its bisection would otherwise always begin in an early epoch.
 - A summary that does not match also leads to the whole download, since a later release may have further parameters.
-- A file's verifier may have a later anchor than its writer. It then applies the steps without their signatures, and compares the result.
+- A file's verifier may have a later anchor than its writer, unless that has expired. It then applies the steps without their signatures, and compares the result.
 
 ## Cost
 

@@ -46,6 +46,8 @@ type History struct {
 	// writeMutex serializes the replacements of entries.
 	writeMutex sync.Mutex
 	entries    atomic.Pointer[[]*Entry]
+	// hasAnchorSummary is the result of HasAnchorSummary.
+	hasAnchorSummary atomic.Bool
 }
 
 // Anchor is the epoch that a verifier trusts. Thresholds refer to its validator set and the later ones. The zero value is the genesis.

@@ -74,8 +74,14 @@ func (h *History) AddSummarizedEpochs(summary []byte, encoded [][]byte) error {
 	if err := h.replacePrefix([]*Entry{{Network: network, Threshold: chain.MaxThreshold}}); err != nil {
 		return err
 	}
+	if firstEpoch == h.anchor.Epoch {
+		h.hasAnchorSummary.Store(true)
+	}
 	return h.AddEncodedTransitions(h.anchor.Epoch+1, encoded)
 }
+
+// HasAnchorSummary reports whether AddSummarizedEpochs has matched a summary of the anchor's own epoch with Anchor.SummaryHash.
+func (h *History) HasAnchorSummary() bool { return h.hasAnchorSummary.Load() }
 
 // AddEarlierEpochs adds the epochs of complete, which has the same anchor, and all epochs from the genesis up to that.
 func (h *History) AddEarlierEpochs(complete *History) error {

@@ -52,6 +52,13 @@ func (b *anchorVectorBuilder) addVector(name string, threshold chain.Percent, co
 	b.vectors.Files = append(b.vectors.Files, anchorVector{name, threshold, append([]string{}, validAnchors...), b.Files[len(b.Files)-1].File})
 }
 
+// addAnchor adds anchor with four fields, once within the trust period and once expired.
+func (b *anchorVectorBuilder) addAnchor(name string, anchor membership.Anchor) {
+	for suffix, confirmedAt := range map[string]uint32{"": math.MaxUint32, ", expired": 1} {
+		b.vectors.Anchors[name+suffix] = fmt.Sprintf("%d:%s:%d:%s", anchor.Epoch, anchor.Hash, confirmedAt, anchor.SummaryHash)
+	}
+}
+
 // buildHistory returns the history of a client with the anchor of anchorIndex.
 func (b *anchorVectorBuilder) buildHistory(anchorIndex int) *membership.History {
 	complete := b.ledger.GetHistory()
@@ -75,9 +82,9 @@ func (b *anchorVectorBuilder) encodeReceipt(anchorIndex int, height, lastHeight 
 func (b *anchorVectorBuilder) addReceipts() {
 	heights, history := b.heights, b.ledger.GetHistory()
 	anchored := b.encodeReceipt(2, heights[3], heights[3])
-	b.addVector("anchored receipt", 33, anchored, nil, "second", "third")
-	b.addVector("anchored receipt of the anchor's epoch", 33, b.encodeReceipt(2, heights[2], heights[2]), nil, "second")
-	b.addVector("anchored receipt with a later certificate", 33, b.encodeReceipt(2, heights[2], heights[3]), nil, "second")
+	b.addVector("anchored receipt", 33, anchored, nil, "second", "second, expired", "third")
+	b.addVector("anchored receipt of the anchor's epoch", 33, b.encodeReceipt(2, heights[2], heights[2]), nil, "second", "second, expired")
+	b.addVector("anchored receipt with a later certificate", 33, b.encodeReceipt(2, heights[2], heights[3]), nil, "second", "second, expired")
 	anchorFields := b.readAnchorFields(anchored)
 	b.addVector("summary beside a certificate of the genesis keys", 33, b.encodeReceipt(0, heights[0], heights[0]), anchorFields)
 	b.addVector("summary beside a commit from before it", 33, b.encodeReceipt(0, heights[1], heights[2]), anchorFields)
@@ -111,8 +118,8 @@ func (b *anchorVectorBuilder) addExpiryAndBalance() {
 	balance := proof.Balance{Address: expired.Sender, State: state, Closing: proof.Cutoff{Height: absences[0].Height}}
 	balanceFile, balanceErr := balance.EncodeFile(b.buildHistory(2), &statement, []*api.CommitChain{commitChain})
 	testutil.RequireNoError(b.t, errors.Join(expiryErr, balanceErr))
-	b.addVector("anchored expiry", 33, expiryFile, nil, "second", "third")
-	b.addVector("anchored balance", 33, balanceFile, nil, "second", "third")
+	b.addVector("anchored expiry", 33, expiryFile, nil, "second", "second, expired", "third")
+	b.addVector("anchored balance", 33, balanceFile, nil, "second", "second, expired", "third")
 }
 
 // encodeSnapshotBalance proves an account that is not in the genesis, in a snapshot at height, with the last commit.
@@ -144,7 +151,7 @@ func (b *anchorVectorBuilder) addSnapshotBalances() {
 	testutil.RequireNoError(b.t, err)
 	height := entry.Network.FirstHeight - 1
 	anchored, earlier := b.encodeSnapshotBalance(2, height), b.encodeSnapshotBalance(2, height-1)
-	b.addVector("anchored snapshot at the start of the anchor's epoch", 33, anchored, nil, "second")
+	b.addVector("anchored snapshot at the start of the anchor's epoch", 33, anchored, nil, "second", "second, expired")
 	b.addVector("snapshot before the anchor's epoch", 33, earlier, nil, "none", "first", "second", "third", "second without summary", "second with another summary")
 	b.addVector("summary beside a snapshot from before it", 33, earlier, b.readAnchorFields(anchored))
 }
@@ -177,7 +184,7 @@ func buildAnchorVectors(t *testing.T) anchorVectors {
 			}
 			ledger.ApplyActions(t, membership.Action{Kind: membership.SetParameter, Name: "transfer_fee", Value: uint64(9 + index)})
 			b.anchors[index] = ledger.GetHistory().BuildAnchor(ledger.GetHistory().GetLatest().Network)
-			b.vectors.Anchors[name] = fmt.Sprintf("%d:%s:1:%s", b.anchors[index].Epoch, b.anchors[index].Hash, b.anchors[index].SummaryHash)
+			b.addAnchor(name, b.anchors[index])
 		}
 		time.Sleep(time.Second)
 		signed := ledger.SignTransfer(0, uint64(index), 1)
@@ -189,8 +196,9 @@ func buildAnchorVectors(t *testing.T) anchorVectors {
 	second, third := b.anchors[2], b.anchors[3]
 	b.vectors.Anchors["second without summary"] = fmt.Sprintf("%d:%s:%d", second.Epoch, second.Hash, uint32(math.MaxUint32))
 	b.vectors.Anchors["second without summary, expired"] = fmt.Sprintf("%d:%s:1", second.Epoch, second.Hash)
-	b.vectors.Anchors["second with another hash"] = fmt.Sprintf("%d:%s:1:%s", second.Epoch, third.Hash, second.SummaryHash)
-	b.vectors.Anchors["second with another summary"] = fmt.Sprintf("%d:%s:1:%s", second.Epoch, second.Hash, third.SummaryHash)
+	b.vectors.Anchors["genesis with a summary, expired"] = fmt.Sprintf("0:%s:1:%s", ledger.GetHistory().GetGenesis().GetEpochHash(), second.SummaryHash)
+	b.addAnchor("second with another hash", membership.Anchor{Epoch: second.Epoch, Hash: third.Hash, SummaryHash: second.SummaryHash})
+	b.addAnchor("second with another summary", membership.Anchor{Epoch: second.Epoch, Hash: second.Hash, SummaryHash: third.SummaryHash})
 	b.addReceipts()
 	b.addExpiryAndBalance()
 	b.addSnapshotBalances()

@@ -77,8 +77,9 @@ async function deriveFromGenesis(trusted: Network, anchor: Anchor, transitions: 
  */
 export async function deriveFileNetwork(trusted: Network, anchorText: string | undefined, summary: Uint8Array, transitions: Uint8Array[]): Promise<Network> {
   const anchor: Anchor = anchorText ? parseAnchor(anchorText) : { epochIndex: 0, hash: trusted.epochs[0].hash, confirmedAtMs: Infinity };
-  // A file that starts at an anchor has no other root of trust, so that anchor counts at any age, as the genesis does.
-  requireCondition(anchor.summaryHash !== undefined || Date.now() <= anchor.confirmedAtMs + trusted.trustPeriodMs,
+  // A file that starts at the anchor's own epoch may have no other root of trust, so only it is exempt from the trust period. deriveFromSummary checks the summary hash.
+  const startsAtAnchor = anchor.summaryHash !== undefined && summary.length > 0 && decodeSummary(trusted.epochs[0], summary).index === anchor.epochIndex;
+  requireCondition(startsAtAnchor || Date.now() <= anchor.confirmedAtMs + trusted.trustPeriodMs,
     `the anchor has expired: it was last confirmed over the trust period of ${trusted.trustPeriodMs / 1000} s ago`);
   return summary.length > 0 ? deriveFromSummary(trusted, anchor, summary, transitions) : deriveFromGenesis(trusted, anchor, transitions);
 }
