@@ -10,3 +10,5 @@ The last four validators ran on machines that lost 20 to 45% of their time to th
 **Result.** In one run on other machines, the median validator voted after 19 s, and 47 of 51 within 30 s, against 36 before. The last three needed 40, 44 and 101 s, on machines without idle time.
 
 **Cost.** The same work takes a larger share of a shared core for a shorter time. The live p99 rose 1.64 times, to 0.90 s, against 1.33 times and 0.83 s.
+
+**Not fixed.** `TestKnownIssueValidatorOnASaturatedCoreVotesLate` shows such a delay with seven validators, of which the returning one has 400 times the testbed's CPU costs. It models the saturated core, not the storm.
