@@ -495,6 +495,7 @@ Each entry describes the code as it was when the entry was written. The [manual]
 - [Open calls ended as `canceled` at shutdown](bugs/shutdown-error.md)
 - [A reconnecting client used up the signature budget](bugs/signature-budget-per-address.md)
 - [An error of the signer left a nonce gap](bugs/signer-error-left-a-nonce-gap.md)
+- [A silent node delays a stream after the other nodes fail once](bugs/silent-node-delays-a-stream.md)
 - [Simple clients sustained an overload](bugs/simple-clients-sustained-an-overload.md)
 - [The simulator's application lost its earlier snapshots at a restart](bugs/simulator-lost-earlier-snapshots.md)
 - [One shard of a silent leader causes complaints of its honest backup](bugs/single-shard-complaints-of-the-backup.md)
