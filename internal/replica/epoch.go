@@ -50,6 +50,9 @@ func (r *Replica) finishEpoch(checkpoint *chain.Checkpoint) {
 func (r *Replica) enterEpoch(isSynchronized bool) {
 	network, checkpoint := r.config.Epochs.GetNetwork(), r.config.Epochs.GetCheckpoint()
 	r.config.Logger.Info("entered epoch", "epoch", network.Epoch, "first_height", network.FirstHeight, "total_weight", network.Validators.TotalWeight)
+	if !isSynchronized {
+		r.detectMissedEpochEnd(checkpoint.Certificate.Commit)
+	}
 	hasBlocks := r.config.Store.GetLastCommit() == checkpoint.Certificate.Commit
 	_, isValidator := network.Validators.FindIndex(r.config.PublicKey)
 	changesRole := isValidator != r.isValidator || (membership.GetState(network).IsRetired(r.config.PublicKey) && r.config.HasNextKey(network))

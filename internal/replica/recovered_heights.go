@@ -19,6 +19,8 @@ const (
 	// startupRotationTimeout is the time for which an incomplete start-up query delays the rotation of the
 	// log, so that the responses of all reachable peers are compared with the logged units.
 	startupRotationTimeout = 30 * time.Second
+	// A node whose last block precedes the end of an epoch by more than both limits has not followed that end live.
+	maxLiveLagBlocks, maxLiveLagTime = 4, 2 * observerCertificateInterval
 )
 
 // Continuity says whether a node's final heights include all that its earlier processes have reported.
@@ -55,8 +57,10 @@ type continuityState struct {
 	hasLostHeights bool
 	// lostHeight is the final height at which hasLostHeights was last cleared, or 0.
 	lostHeight chain.Height
-	// missedHeight is the last block of the latest epoch that ended before a process had caught up, or 0.
+	// missedHeight is the last block of the latest epoch whose end the node fetched by catch-up, or 0.
 	missedHeight chain.Height
+	// pendingMissedHeight is the value for missedHeight that recordMissedHeight logs once no disk job runs.
+	pendingMissedHeight chain.Height
 	// hasCaughtUp is set once the node has been current since its start and its last loss of data.
 	hasCaughtUp bool
 	// hasRecoveredHeights is set by the first ReportRecoveredState, when the log had recoveredHeight.
@@ -144,12 +148,25 @@ func (r *Replica) replayLostHeights(reader *codec.Reader) {
 	}
 }
 
-// recordMissedHeight notes an epoch whose end the node fetches after its start. Catch-up omits the heavier certificates of its blocks.
+// detectMissedEpochEnd runs when a peer supplies the epoch that follows lastCommit. Observers get every epoch that way,
+// so only the node's state and lag distinguish a catch-up. A paused process can have no lag, after it has read its buffered blocks.
+func (r *Replica) detectMissedEpochEnd(lastCommit chain.Commit) {
+	stored := r.config.Store.GetLastCommit()
+	isLagging := lastCommit.Height > stored.Height+maxLiveLagBlocks && lastCommit.Time > stored.Time.Add(maxLiveLagTime)
+	if r.recovery.hasCaughtUp && (isLagging || r.reports.state == StateCatchingUp || r.IsStale()) {
+		r.recovery.pendingMissedHeight = lastCommit.Height
+		r.recordMissedHeight()
+	}
+}
+
+// recordMissedHeight notes an epoch whose end the node fetches after its start or an absence. Catch-up omits the heavier certificates of its blocks.
 // The sync that makes those blocks final covers the record.
 func (r *Replica) recordMissedHeight() {
-	firstHeight := r.config.Epochs.GetNetwork().FirstHeight
-	if !r.recovery.hasCaughtUp && r.jobs.running == nil && firstHeight > max(r.recovery.recoveredHeight, r.recovery.missedHeight)+1 {
-		if r.recovery.missedHeight = firstHeight - 1; r.log != nil {
+	if firstHeight := r.config.Epochs.GetNetwork().FirstHeight; !r.recovery.hasCaughtUp && firstHeight > r.recovery.recoveredHeight+1 {
+		r.recovery.pendingMissedHeight = firstHeight - 1
+	}
+	if r.jobs.running == nil && r.recovery.pendingMissedHeight > r.recovery.missedHeight {
+		if r.recovery.missedHeight = r.recovery.pendingMissedHeight; r.log != nil {
 			r.log.Append(r.encodeLostHeights())
 		}
 	}

@@ -19,7 +19,11 @@
 **A node that was absent.** An independent test found the first symptom in a new home from `init`, which has lost nothing, and in every resend. Catch-up omits heavier certificates, so any node that fetches the end of an epoch after its start may lack them.
 It now logs that epoch's last height, and gives `unavailable` up to it. A resend gets the retryable `catching_up` in both cases (`TestLateNodeDoesNotDeclareAnEarlierPaymentUnreachable`, `TestResendIsRetryableAtANodeThatMayLackItsCertificate`).
 
+**A node that was paused or cut off.** An independent test of the core got the first symptom without a restart, because only the first catch-up of a process logged the height.
+Observers get every epoch from a peer, so that alone shows no absence. A node now also logs the height if, when the epoch arrives, it is in `catching_up`, its state is stale, or it is over 4 blocks and 1 s behind the epoch's end.
+A node that followed live keeps its definite response (`TestRunningObserverRecordsAMissedHeightOnlyAfterAnAbsence`).
+
 **Limits.** Such a node does not fetch those certificates: peers offer only their latest of each threshold, and validators prune the others. A client that lists only such nodes still ends its own proof search with `threshold_unreachable`.
-A node that was cut off at the change, without a restart, logs no height.
+An absence that meets none of the three conditions, such as a pause below 5 s whose blocks wait in the socket, logs no height.
 
 **Tests.** `TestNodeThatLostDataDoesNotDeclareAnEarlierBlockUnreachable`, `TestLostHeightSurvivesARewriteOfTheLogAtTheHighestThreshold`.
