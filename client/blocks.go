@@ -129,6 +129,7 @@ func queryStream[T any](ctx context.Context, c *Client, policy queryPolicy, call
 			}
 		}
 	}
+	policy.retriesFailedNodes = true
 	for start := time.Now(); ; {
 		queryContext, cancel := context.WithTimeout(ctx, pageTimeout+time.Since(start))
 		page, err := runQuery(queryContext, c.Inspector, policy, pollNode)

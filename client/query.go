@@ -26,6 +26,8 @@ const (
 	secondResponseTimeout   = 5 * defaultStragglerTimeout
 	// deadlineMargin is the time by which a node's error for a deadline can precede the end of the caller's context.
 	deadlineMargin = 5 * time.Millisecond
+	// maxCallRetryDelay limits the backoff of retryCall.
+	maxCallRetryDelay = 2 * time.Second
 )
 
 var (
@@ -56,6 +58,9 @@ type queryPolicy struct {
 	isSearch bool
 	// skipsConfirmation returns ErrNotFound and *PrunedError however few nodes have responded. See combineFailures.
 	skipsConfirmation bool
+	// retriesFailedNodes runs retryCall for each failed node while the first call of another is open. It requires a count of at most 1.
+	// A retry can only end the query with a success: it neither prolongs the query nor changes its error.
+	retriesFailedNodes bool
 }
 
 // nodeCall is the part of a query that runs for one node.
@@ -94,7 +99,8 @@ func runQuery[T any](ctx context.Context, inspector *Inspector, policy queryPoli
 
 // collectResponses returns the first policy.count successful responses to call, or fewer once isSufficient, which may be nil, accepts them.
 // It also returns fewer, but at least one, if the other nodes fail or exceed the straggler timeout. It calls a further node after
-// each failure and each hedge delay, every node at most once. If ctx ends first, it returns the responses so far and an error.
+// each failure and each hedge delay, every node at most once unless policy.retriesFailedNodes is set.
+// If ctx ends first, it returns the responses so far and an error.
 func collectResponses[T any](callerContext context.Context, inspector *Inspector, policy queryPolicy, isSufficient func([]T) bool, call nodeCall[T]) ([]T, error) {
 	ctx, cancel := context.WithCancelCause(callerContext)
 	defer cancel(nil)
@@ -109,6 +115,12 @@ func collectResponses[T any](callerContext context.Context, inspector *Inspector
 	// open holds the calls that are neither finished nor canceled, oldest first.
 	var open []*pendingCall
 	isRandom := policy.preferred != nil && !policy.callsEveryNode
+	reportResult := func(done *pendingCall) {
+		select {
+		case finished <- done:
+		case <-ctx.Done():
+		}
+	}
 	// startCalls calls count nodes that were not called yet, beginning with target if that is usable.
 	startCalls := func(target *node, count int) {
 		for ; count > 0 && len(called) < len(nodes.nodes); count-- {
@@ -120,9 +132,10 @@ func collectResponses[T any](callerContext context.Context, inspector *Inspector
 			called, open = append(called, target), append(open, started)
 			go func() {
 				started.value, started.err = call(callContext, started.target)
-				select {
-				case finished <- started:
-				case <-ctx.Done():
+				if reportResult(started); started.err != nil && policy.retriesFailedNodes {
+					if value, err := retryCall(callContext, nodes, started.target, started.err, call); err == nil {
+						reportResult(&pendingCall{target: started.target, value: value})
+					}
 				}
 			}()
 		}
@@ -191,6 +204,20 @@ func collectResponses[T any](callerContext context.Context, inspector *Inspector
 		err = errors.Join(cause, err)
 	}
 	return nil, err
+}
+
+// retryCall repeats a call that failed with err, with exponential backoff, until it succeeds, ctx ends, or target's data is pruned or invalid.
+// A transient failure of a retry records no fault, so the retries do not lengthen the avoidance of a node that restarts.
+func retryCall[T any](ctx context.Context, nodes *nodeSet, target *node, err error, call nodeCall[T]) (value T, _ error) {
+	for delay := pageRetryDelay; err != nil; delay = min(2*delay, maxCallRetryDelay) {
+		if errors.Is(err, ErrInvalid) || errors.As(convert.DecodeError(err), new(*PrunedError)) || waitForDuration(ctx, delay) != nil {
+			break
+		}
+		if value, err = call(ctx, target); errors.Is(err, ErrInvalid) {
+			err = nodes.recordQueryError(target, err)
+		}
+	}
+	return value, err
 }
 
 // checkInterruption returns an error if ctx or the client has ended. A node that has not responded by then may have a later state.

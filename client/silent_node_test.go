@@ -2,13 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/bulrush-network/bulrush/internal/rpc/api"
 	"github.com/bulrush-network/bulrush/internal/rpc/rpctest"
-	"github.com/bulrush-network/bulrush/internal/testing/testutil"
 )
 
 // failingOnceBackend fails its first read of a block.
@@ -32,7 +32,7 @@ func (silentBlockBackend) ReadBlock(ctx context.Context, _ Height, _ Percent, _ 
 	return nil, context.Cause(ctx)
 }
 
-func TestKnownIssueSilentNodeDelaysAStream(t *testing.T) {
+func TestSilentNodeDoesNotDelayAStream(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		ledger := buildChain(t, 1)
 		readFirstBlock := func(backends ...api.Backend) error {
@@ -48,8 +48,43 @@ func TestKnownIssueSilentNodeDelaysAStream(t *testing.T) {
 		}
 		expectNoError(t, readFirstBlock(&failingOnceBackend{Chain: ledger}))
 		expectNoError(t, readFirstBlock(ledger, silentBlockBackend{ledger}))
-		testutil.ExpectFailure(t, "a query calls each node once, and then waits for the silent one", func() error {
-			return readFirstBlock(&failingOnceBackend{Chain: ledger}, silentBlockBackend{ledger})
-		})
+		expectNoError(t, readFirstBlock(&failingOnceBackend{Chain: ledger}, silentBlockBackend{ledger}))
 	})
+}
+
+func TestRetriesAreBoundedAndDoNotProlongAQuery(t *testing.T) {
+	const failureDelay, slowFailureDelay = time.Second, 20 * time.Second
+	for name, testCase := range map[string]struct {
+		err               error
+		expectedCallCount int32
+	}{
+		"transient": {errors.New("connection refused"), 9}, // The calls start at 0, 1.25, 2.75 and 4.75 s, and then every 3 s.
+		"invalid":   {ErrInvalid, 1},
+		"pruned":    {&PrunedError{EarliestHeight: 2}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				ledger := buildChain(t, 1)
+				client, _ := startClient(t, ledger, Config{}, ledger, ledger)
+				ctx, cancel := context.WithTimeout(t.Context(), pageTimeout)
+				defer cancel()
+				var callCount atomic.Int32
+				start, policy := time.Now(), queryPolicy{pinned: client.nodes.nodes[0], retriesFailedNodes: true}
+				_, err := runQuery(ctx, client.Inspector, policy, func(ctx context.Context, target *node) (bool, error) {
+					delay := slowFailureDelay
+					if target == policy.pinned {
+						callCount.Add(1)
+						delay = failureDelay
+					}
+					return false, errors.Join(testCase.err, waitForDuration(ctx, delay))
+				})
+				if elapsed := time.Since(start); !errors.Is(err, testCase.err) || elapsed > slowFailureDelay+failureDelay {
+					t.Errorf("the query returned %v after %s, expected %v after %s", err, elapsed, testCase.err, slowFailureDelay)
+				}
+				if callCount.Load() != testCase.expectedCallCount {
+					t.Errorf("the failing node had %d calls, expected %d", callCount.Load(), testCase.expectedCallCount)
+				}
+			})
+		})
+	}
 }

@@ -211,7 +211,8 @@ export class DepositReader {
   ): Promise<Value> {
     const [{ nodeSet }, source] = [this.chain, this.#sources[kind]];
     const candidates = nodeSet.listCandidates([...firstNodes, ...(source ? [source] : []), ...nodeSet.nodes]);
-    const [response] = await nodeSet.queryNodes(async (node, signal) => ({ node, value: await call(node, signal) }), { candidates, signal, hedgeDelayMs });
+    const options = { candidates, signal, hedgeDelayMs, retriesFailedNodes: kind === "pages" };
+    const [response] = await nodeSet.queryNodes(async (node, signal) => ({ node, value: await call(node, signal) }), options);
     this.#sources[kind] = response.node;
     return response.value;
   }

@@ -11,6 +11,7 @@ export const CONFIRMATION_COUNT = 3;
 export const RETRY_DELAY_MS = 250;
 export const STRAGGLER_TIMEOUT_MS = 2000;
 const CALL_TIMEOUT_MS = 30_000;
+const MAX_CALL_RETRY_DELAY_MS = 2000;
 const HEDGE_DELAY_MS = 500;
 const UNREACHABLE_AVOIDANCE_MS = 5000;
 const INVALID_AVOIDANCE_MS = 300_000;
@@ -36,6 +37,11 @@ export interface QueryOptions<Value> {
   readonly secondResponseTimeoutMs?: number;
   /** Ends the query. By default, initialCount successes do. */
   readonly isComplete?: (values: Value[], errors: unknown[]) => boolean;
+  /**
+   * Calls a node again after a transient failure, with exponential backoff, while the first call of another is open.
+   * A retry can only add a success: it neither prolongs the query nor changes its error.
+   */
+  readonly retriesFailedNodes?: boolean;
 }
 
 /** Resolves after durationMs, or rejects with the reason of signal. */
@@ -81,6 +87,14 @@ export async function runWithTimeout<Value>(timeoutMs: number, signal: AbortSign
   }
 }
 
+function isInvalidResponse(error: unknown): boolean {
+  return (error instanceof ConnectError ? error.cause : error) instanceof VerificationError;
+}
+
+function isTransientFailure(error: unknown): boolean {
+  return !isInvalidResponse(error) && !(error instanceof ConnectError && error.code === Code.OutOfRange);
+}
+
 function shuffleNodes(nodes: ApiNode[]): ApiNode[] {
   return nodes.map((node) => ({ node, rank: Math.random() })).sort((left, right) => left.rank - right.rank).map(({ node }) => node);
 }
@@ -116,13 +130,13 @@ export class NodeSet {
   /** Avoids node, unless error says only that it lacks some data. */
   recordFailure(node: ApiNode, error: unknown): void {
     if (error instanceof ConnectError && [Code.NotFound, Code.OutOfRange, Code.FailedPrecondition, Code.Canceled].includes(error.code)) return;
-    const avoidanceMs = (error instanceof ConnectError ? error.cause : error) instanceof VerificationError ? INVALID_AVOIDANCE_MS : UNREACHABLE_AVOIDANCE_MS;
+    const avoidanceMs = isInvalidResponse(error) ? INVALID_AVOIDANCE_MS : UNREACHABLE_AVOIDANCE_MS;
     node.avoidedUntilMs = Math.max(node.avoidedUntilMs, performance.now() + avoidanceMs);
   }
 
   /**
    * Returns the successful results of call, or throws an AggregateError if there is none. It calls a further node after each
-   * failure and each hedge delay, and every node at most once.
+   * failure and each hedge delay, and every node at most once unless options.retriesFailedNodes is set.
    */
   async queryNodes<Value>(call: (node: ApiNode, signal: AbortSignal) => Promise<Value>, options: QueryOptions<Value> = {}): Promise<[Value, ...Value[]]> {
     const { signal, initialCount = 1, hedgeDelayMs = HEDGE_DELAY_MS, stragglerTimeoutMs = STRAGGLER_TIMEOUT_MS } = options;
@@ -134,6 +148,19 @@ export class NodeSet {
     const endQuery = () => query.abort();
     const startTimer = (delayMs: number, action: () => void) => void waitForDuration(delayMs, query.signal).then(action, () => undefined);
     let openCount = 0;
+    const addValue = (value: Value) => {
+      if (values.push(value) === (secondResponseTimeoutMs ? 2 : 1)) startTimer(stragglerTimeoutMs, endQuery);
+      else if (secondResponseTimeoutMs && values.length === 1) startTimer(secondResponseTimeoutMs, () => values.length === 1 && endQuery());
+    };
+    const scheduleRetry = (node: ApiNode, delayMs: number): void => startTimer(delayMs, () => void call(node, query.signal).then((value) => {
+      if (query.signal.aborted) return;
+      addValue(value);
+      if (isComplete(values, errors)) endQuery();
+    }, (error: unknown) => {
+      if (query.signal.aborted) return;
+      if (isTransientFailure(error)) scheduleRetry(node, Math.min(2 * delayMs, MAX_CALL_RETRY_DELAY_MS));
+      else this.recordFailure(node, error);
+    }));
     const callNextNode = async (): Promise<void> => {
       const node = remaining.shift();
       if (!node || query.signal.aborted) return;
@@ -141,13 +168,13 @@ export class NodeSet {
       try {
         const value = await call(node, query.signal);
         if (query.signal.aborted) return;
-        if (values.push(value) === (secondResponseTimeoutMs ? 2 : 1)) startTimer(stragglerTimeoutMs, endQuery);
-        else if (secondResponseTimeoutMs && values.length === 1) startTimer(secondResponseTimeoutMs, () => values.length === 1 && endQuery());
+        addValue(value);
       } catch (error) {
         if (query.signal.aborted) return;
         this.recordFailure(node, error);
         errors.push(error);
         descriptions.push(`${node.url}: ${JSON.stringify(String(error))}`);
+        if (options.retriesFailedNodes && isTransientFailure(error)) scheduleRetry(node, RETRY_DELAY_MS);
         void callNextNode();
       }
       openCount--;

@@ -7,8 +7,8 @@ import { Code, ConnectError } from "@connectrpc/connect";
 
 import { formatAddress } from "../src/address.js";
 import { DepositReader } from "../src/deposits.js";
-import { computeHash, Domain } from "../src/encoding.js";
-import { waitForDuration } from "../src/nodes.js";
+import { computeHash, Domain, VerificationError } from "../src/encoding.js";
+import { NodeSet, waitForDuration } from "../src/nodes.js";
 import { ACCOUNT_KEY, buildSnapshot, createNetwork, createReader, current, serveTransitions, type Service, ZERO_HASH } from "./services.js";
 
 const [FIRST_HEIGHT, FINAL_HEIGHT] = [100, 180];
@@ -70,6 +70,44 @@ test("the blocks replace the histories of a slow archive", async () => {
 test("a lagging stream leaves a node that gives one block at a time", async () => {
   const heights = await listPageEnds(101, 10, serveBlocks(1, 500), serveBlocks(Infinity, 0));
   assert.deepEqual([heights[0], heights.at(-1)], [FIRST_HEIGHT + 1, FINAL_HEIGHT + 1]);
+});
+
+test("a stream calls a failed node again while another is silent", async () => {
+  let [failingCallCount, silentCallCount] = [0, 0];
+  const healthy = serveBlocks(Infinity, 0);
+  const heights = await listPageEnds(101, 1, {
+    ...healthy,
+    readBlocks: (request, callContext) => {
+      if (++failingCallCount === 1) throw new ConnectError("the node restarts", Code.Unavailable);
+      return failingCallCount === 2 ? { blocks: [] } : healthy.readBlocks!(request, callContext);
+    },
+  }, {
+    ...healthy,
+    // Its page of one block ends a query that has not retried the first node.
+    readBlocks: (request, callContext) => {
+      silentCallCount++;
+      return serveBlocks(1, 20_000).readBlocks!(request, callContext);
+    },
+  });
+  assert.deepEqual([heights, failingCallCount, silentCallCount], [[FINAL_HEIGHT + 1], 3, 1]);
+});
+
+test("retries skip pruned and invalid nodes, and do not prolong a query", { timeout: 20_000 }, async () => {
+  const errors = [new ConnectError("pruned", Code.OutOfRange), new VerificationError("invalid"), new Error("transient"), new Error("slow")];
+  const nodeSet = new NodeSet(errors.map((_, index) => `http://node${index}.invalid`));
+  const callCounts = errors.map(() => 0);
+  let markRetried: () => void;
+  const retried = new Promise<void>((resolve) => (markRetried = resolve));
+  await assert.rejects(nodeSet.queryNodes(async (node) => {
+    const index = nodeSet.nodes.indexOf(node);
+    if (++callCounts[index]! > 1) {
+      markRetried();
+      await new Promise(() => undefined);
+    }
+    if (index === 3) await retried;
+    throw errors[index]!;
+  }, { retriesFailedNodes: true }), { errors });
+  assert.deepEqual(callCounts, [1, 1, 2, 1]);
 });
 
 test("blocks that lose time leave the link to the histories", async (context) => {
