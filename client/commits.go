@@ -88,6 +88,7 @@ func (c *Client) queryCommit(ctx context.Context, height Height, threshold Perce
 		return proved, nil
 	}
 	policy := queryPolicy{preferred: new(atomic.Pointer[node]), pinned: claimant, hedgeDelay: certificateHedgeDelay, skipsConfirmation: true}
+	policy.retriesFailedNodes = claimant != nil
 	if claimant == nil {
 		policy.count = 2
 		policy.preferred.Store(c.archiveNode.Load())

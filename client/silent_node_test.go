@@ -52,6 +52,37 @@ func TestSilentNodeDoesNotDelayAStream(t *testing.T) {
 	})
 }
 
+// delayedProofBackend fails the calls for a commit chain until recoveryTime, or responds to none if that is zero.
+type delayedProofBackend struct {
+	*rpctest.Chain
+	recoveryTime time.Time
+}
+
+func (b delayedProofBackend) WaitForCommitChain(ctx context.Context, height Height, threshold Percent, acceptsSummit bool) (*api.CommitChain, error) {
+	if b.recoveryTime.IsZero() {
+		<-ctx.Done()
+		return nil, context.Cause(ctx)
+	}
+	if time.Now().Before(b.recoveryTime) {
+		return nil, api.ErrUnsupported
+	}
+	return b.Chain.WaitForCommitChain(ctx, height, threshold, acceptsSummit)
+}
+
+func TestSilentNodeDoesNotDelayTheProofOfAPage(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const outageDuration = 5 * time.Second
+		ledger, start := buildChain(t, 1), time.Now()
+		client, _ := startClient(t, ledger, Config{}, delayedProofBackend{ledger, start.Add(outageDuration)}, delayedProofBackend{Chain: ledger})
+		ctx, cancel := context.WithTimeout(t.Context(), pageTimeout)
+		defer cancel()
+		_, err := client.proveCommit(ctx, 1, 33, client.nodes.nodes[0])
+		if elapsed := time.Since(start); err != nil || elapsed < outageDuration || elapsed > 2*outageDuration {
+			t.Errorf("proveCommit returned %v after %s, expected a proof soon after the outage of %s", err, elapsed, outageDuration)
+		}
+	})
+}
+
 func TestRetriesAreBoundedAndDoNotProlongAQuery(t *testing.T) {
 	const failureDelay, slowFailureDelay = time.Second, 20 * time.Second
 	for name, testCase := range map[string]struct {
