@@ -13,7 +13,7 @@ The largest part of the live heap, 22 to 29 MB, was the recent changes. Their 12
 **Fix.** A run leaves the heap at 32 KiB. Its file is page cache, which the kernel can reclaim.
 
 **Rerun.** Four validators with 8 million accounts shared four cores with their clients. A ballast in the heap stood for the state of a large network. Each row is one run.
-Other jobs loaded the machine, and in the first two pairs more so before the fix. The runs with 300 validators were not repeated.
+Other jobs loaded the machine, and in the first two pairs more so before the fix.
 
 | ballast, offered rate | build | peak live heap, MiB | peak resident, MiB | final per second |
 | --- | --- | --- | --- | --- |
@@ -25,6 +25,8 @@ Other jobs loaded the machine, and in the first two pairs more so before the fix
 | | after | 259 | 304 | 26,100 |
 
 So the fix adds a margin of about 18 MiB, and sets no bound. In three of the four runs with 55 MiB, one of them after the fix, the collector ran continuously and the throughput halved.
+
+At 300 validators on faster machines, `burst-wide` then peaked at 220 MiB without a backlog. At twice its rate, the network ordered 17,700 a second, and 55 validators exceeded the figure, by up to 16 MiB.
 
 **Cost.** A block writes a temporary file from about 210,000 changed accounts in a snapshot interval, instead of 840,000. That took 1.2% and 4.9% of a validator's CPU time in two profiles at up to 31 blocks a second,
 and so up to 1 ms per block, mostly for the file's creation. A saturated network has fewer blocks.
